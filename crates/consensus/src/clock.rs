@@ -359,7 +359,7 @@ mod tests {
     fn known_issue_the_time_includes_a_suspension() {
         let mut clock = build_clock(0, &[0; 6]);
         clock.set_own_offset(20_000, &build_config(NodeId(0)), NOW);
-        crate::fixtures::report_outcome(clock.get_time_ms(NOW) == 120_000);
+        nuvale_test_support::expect_failure(clock.get_time_ms(NOW) == 120_000);
     }
 
     #[test]

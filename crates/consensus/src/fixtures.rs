@@ -1,6 +1,5 @@
 //! What the components' tests share.
 
-use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -97,12 +96,4 @@ impl Environment {
         };
         self.take_outputs().into_iter().filter_map(find_message).collect()
     }
-}
-
-/// Prints whether the product behaved correctly in the test of a known issue.
-pub fn report_outcome(is_correct: bool) {
-    let outcome = if is_correct { "XPASS" } else { "XFAIL" };
-    let line = format!("{outcome} {}\n", std::thread::current().name().unwrap_or_default());
-    // The test harness would capture the output of `eprintln!`.
-    std::io::stderr().write_all(line.as_bytes()).unwrap();
 }

@@ -184,15 +184,10 @@ async fn known_issue_a_waiting_chain_ends_within_its_timeout() {
     let client =
         mock.build_client_with(ClientOptions { timeout: SHORT_TIMEOUT, ..Default::default() });
     let options = StreamOptions { max_queued_bytes: 1, ..Default::default() };
-    let mut outcome = "SETUP FAILED";
-    if let Ok(writer) = client.open_stream(STREAM.stream_id, options).await {
-        let append = async |payload| writer.start_chain().append_when_ready(payload).await.await;
-        let calls = join_all(build_payloads("entry", 200).into_iter().map(append));
-        outcome = timeout(SHORT_TIMEOUT * 2, calls).await.map_or("XFAIL", |_| "XPASS");
-    }
-    let line = format!("{outcome} known_issue_a_waiting_chain_ends_within_its_timeout\n");
-    // The test harness would capture the output of `eprintln!`.
-    std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()).unwrap();
+    let writer = client.open_stream(STREAM.stream_id, options).await.unwrap();
+    let append = async |payload| writer.start_chain().append_when_ready(payload).await.await;
+    let calls = join_all(build_payloads("entry", 200).into_iter().map(append));
+    nuvale_test_support::expect_failure(timeout(SHORT_TIMEOUT * 2, calls).await.is_ok());
 }
 
 #[tokio::test]

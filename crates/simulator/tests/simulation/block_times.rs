@@ -7,10 +7,9 @@ use std::time::Duration;
 use nuvale_consensus::{ClockAnnouncement, Envelope, Message};
 use nuvale_execution::{CommittedState, LogRecord, Replay};
 use nuvale_simulator::{Fault, Hang, Packet, Scenario, Simulation, StatePart, Violation};
+use nuvale_test_support::expect_failure;
 use nuvale_types::fixtures::sign_statement;
 use nuvale_types::{Block, Header, NodeId, Statement, VerifiedCertificate};
-
-use crate::known_issues::report_outcome;
 
 const MONTH_MS: i64 = 30 * 24 * 3600 * 1000;
 
@@ -426,7 +425,7 @@ fn two_holders_and_two_stopped_nodes_commit_only_once_one_returns() -> Result<()
 fn known_issue_appends_continue_with_two_holders_and_two_stopped_nodes() -> Result<(), Violation> {
     let (mut simulation, hosts) = hold_misdated_block(7, 2, |_, _| Ok(()))?;
     hosts[5..].iter().for_each(|host| simulation.stop_host(*host));
-    report_outcome(wait_for_first_entry(&mut simulation, hosts[2])?);
+    expect_failure(wait_for_first_entry(&mut simulation, hosts[2])?);
     Ok(())
 }
 
@@ -531,7 +530,7 @@ fn one_leader_cannot_backdate_an_entry_on_an_idle_ledger() -> Result<(), Violati
 /// The other nodes cannot tell this from a block that committed in one round while they were cut off.
 #[test]
 fn known_issue_two_nodes_cannot_backdate_an_entry_on_an_idle_ledger() -> Result<(), Violation> {
-    report_outcome(measure_backdating_ms(2)? <= 10_000);
+    expect_failure(measure_backdating_ms(2)? <= 10_000);
     Ok(())
 }
 

@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use nuvale_consensus::{BlockPage, Envelope, Message, PageContent};
 use nuvale_simulator::{Change, HostIndex, Packet, Scenario, Simulation, Violation};
+use nuvale_test_support::expect_failure;
 use nuvale_types::{BlockId, Digest, Epoch, Height, View};
-
-use crate::known_issues::report_outcome;
 
 /// More than the pipeline window, so that only pages of committed blocks help.
 const MISSED_BLOCK_COUNT: u64 = 200;
@@ -214,7 +213,7 @@ fn a_node_whose_link_is_slower_than_the_appends_stores_what_it_receives() -> Res
 
 #[test]
 fn known_issue_a_node_whose_link_is_twice_as_fast_as_the_appends_never_lags() {
-    report_outcome(measure_lags_after_slow_link().unwrap().iter().all(|lag| *lag <= 3));
+    expect_failure(measure_lags_after_slow_link().unwrap().iter().all(|lag| *lag <= 3));
 }
 
 #[test]

@@ -4,10 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_simulator::{Packet, Scenario, Simulation, Violation};
+use nuvale_test_support::expect_failure;
 use nuvale_types::fixtures::sign_configuration_record;
 use nuvale_types::{BatchHeader, ControlRecord, Epoch, NodeId, VerifiedBatch};
-
-use crate::known_issues::report_outcome;
 
 fn set_all_clocks(simulation: &mut Simulation, error_ms: i64) -> Result<(), Violation> {
     (0..7).for_each(|host| simulation.set_clock_error(host, error_ms));
@@ -69,6 +68,6 @@ fn a_change_gets_no_block_before_the_time_that_its_origin_states() -> Result<(),
 /// No operator signs the nonce.
 #[test]
 fn known_issue_a_faulty_origin_cannot_let_a_change_lower_block_times() -> Result<(), Violation> {
-    report_outcome(!submit_record(&mut start_cluster()?.0, 0)?);
+    expect_failure(!submit_record(&mut start_cluster()?.0, 0)?);
     Ok(())
 }

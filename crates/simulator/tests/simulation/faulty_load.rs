@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use nuvale_execution::LogRecord;
 use nuvale_simulator::{Fault, HostIndex, Packet, Scenario, Simulation, Violation};
+use nuvale_test_support::expect_failure;
 use nuvale_testkit::faults::iter_untimed_behavior_names;
 use rayon::prelude::*;
-
-use crate::known_issues::report_outcome;
 
 const NODE_COUNT: usize = 7;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -189,7 +188,7 @@ fn known_issue_a_slow_leader_is_replaced_with_one_writer() -> Result<(), Violati
     simulation.start_pinned_client(0, honest[0]);
     let (interval, duration) = (Duration::from_millis(50), Duration::from_secs(6));
     measure_max_latency(&mut simulation, &honest[..1], interval, duration)?;
-    report_outcome(simulation.get_status(honest[0]).view > view);
+    expect_failure(simulation.get_status(honest[0]).view > view);
     Ok(())
 }
 
@@ -216,7 +215,7 @@ fn known_issue_a_leader_without_two_links_delays_no_receipt() -> Result<(), Viol
         simulation.run_for(REACTION_TIME + POLL_INTERVAL)?;
         assert!(simulation.get_acknowledgements().len() > count);
     }
-    report_outcome(is_punctual);
+    expect_failure(is_punctual);
     Ok(())
 }
 
@@ -234,6 +233,6 @@ fn known_issue_a_leader_without_two_links_delays_no_append_by_a_second() -> Resu
     let (interval, duration) = (Duration::from_millis(5), Duration::from_secs(5));
     let latency = measure_max_latency(&mut simulation, &hosts, interval, duration)?;
     assert!(!simulation.get_acknowledgements().is_empty());
-    report_outcome(latency < Duration::from_secs(1));
+    expect_failure(latency < Duration::from_secs(1));
     Ok(())
 }

@@ -6,13 +6,12 @@ use std::time::Duration;
 
 use nuvale_consensus::{Envelope, Message, Report, VoteRouting};
 use nuvale_simulator::{Change, Hang, HostIndex, Packet, Scenario, Simulation, Violation};
+use nuvale_test_support::expect_failure;
 use nuvale_types::fixtures::sign_statement;
 use nuvale_types::{
     BlockId, Committee, Digest, EvidenceKind, Header, Height, NodeId, Signature, SignedStatement,
     Statement, View, VoteProof,
 };
-
-use crate::known_issues::report_outcome;
 
 const SIGNER: HostIndex = 3;
 const SIGNER_ID: NodeId = NodeId(SIGNER as u16);
@@ -346,7 +345,7 @@ fn known_issue_a_first_vote_survives_a_crash_of_its_only_recipient() -> Result<(
     cluster.simulation.restart_host(0);
     cluster.send_statement(1, build_invented_vote(block, 0), true);
     cluster.simulation.run_for(Duration::from_secs(5))?;
-    report_outcome(!cluster.list_evidence(1).is_empty());
+    expect_failure(!cluster.list_evidence(1).is_empty());
     Ok(())
 }
 
@@ -360,7 +359,7 @@ fn known_issue_a_first_vote_outlives_the_store_of_its_only_recipient() -> Result
     cluster.simulation.stop_host(0);
     cluster.send_statement(1, build_invented_vote(block, 0), true);
     cluster.simulation.run_for(Duration::from_secs(5))?;
-    report_outcome(!cluster.list_evidence(1).is_empty());
+    expect_failure(!cluster.list_evidence(1).is_empty());
     Ok(())
 }
 
@@ -373,7 +372,7 @@ fn known_issue_an_exhausted_quota_delays_no_evidence() -> Result<(), Violation> 
     cluster.send_statement(0, Statement::Vote(block), true);
     cluster.send_statement(1, build_invented_vote(block, 0), true);
     cluster.simulation.run_for(Duration::from_secs(4))?;
-    report_outcome(!cluster.list_evidence(0).is_empty());
+    expect_failure(!cluster.list_evidence(0).is_empty());
     Ok(())
 }
 
@@ -392,6 +391,6 @@ fn known_issue_a_first_vote_survives_a_restart_on_a_full_disk() -> Result<(), Vi
         Ok(!cluster.list_evidence(1).is_empty())
     };
     assert!(has_evidence(14)?);
-    report_outcome(has_evidence(9)?);
+    expect_failure(has_evidence(9)?);
     Ok(())
 }

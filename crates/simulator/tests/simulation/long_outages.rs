@@ -6,10 +6,9 @@ use std::time::Duration;
 use nuvale_consensus::{Acknowledgement, Envelope, HeightWindows, Message, Status};
 use nuvale_execution::LogRecord;
 use nuvale_simulator::{HostIndex, Packet, Scenario, Simulation, StatePart, Violation};
+use nuvale_test_support::expect_failure;
 use nuvale_types::fixtures::sign_submission;
 use nuvale_types::{Batch, BatchHeader, Digest, MemberId, NodeId, StreamHead, StreamId, StreamKey};
-
-use crate::known_issues::report_outcome;
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -255,7 +254,7 @@ fn wiped_nodes_hide_no_slow_counter() -> Result<(), Violation> {
 
 #[test]
 fn known_issue_nodes_that_send_only_timeouts_hide_no_slow_counter() -> Result<(), Violation> {
-    report_outcome(commits_within_ten_writes(|message| matches!(message, Message::Timeouts(_)))?);
+    expect_failure(commits_within_ten_writes(|message| matches!(message, Message::Timeouts(_)))?);
     Ok(())
 }
 
@@ -338,7 +337,7 @@ fn commits_with_block_delay(delay: Duration) -> Result<bool, Violation> {
 #[test]
 fn known_issue_blocks_that_take_11_s_to_arrive_commit() -> Result<(), Violation> {
     assert!(commits_with_block_delay(Duration::from_secs(9))?);
-    report_outcome(commits_with_block_delay(Duration::from_secs(11))?);
+    expect_failure(commits_with_block_delay(Duration::from_secs(11))?);
     Ok(())
 }
 
@@ -380,7 +379,7 @@ fn known_issue_faulty_leaders_do_not_get_the_timeout_extension() -> Result<(), V
     assert_first_commit(&mut simulation, origin)?;
     let duration = simulation.get_time() - started_at;
     // `max_view_timeout` for each faulty leader, and 2 s to resume.
-    report_outcome(duration <= Duration::from_secs(10));
+    expect_failure(duration <= Duration::from_secs(10));
     Ok(())
 }
 

@@ -8,9 +8,8 @@ use nuvale_consensus::{Envelope, Message, NodeState, PollReply, VoteRouting};
 use nuvale_simulator::{
     Change, Fault, HostIndex, Packet, Scenario, Simulation, StatePart, Violation,
 };
+use nuvale_test_support::expect_failure;
 use nuvale_types::{Digest, Epoch, NodeId, SignedStatement, Statement, View};
-
-use crate::known_issues::report_outcome;
 
 const NODE_COUNT: usize = 7;
 const STEP: Duration = Duration::from_millis(1);
@@ -354,6 +353,6 @@ fn known_issue_a_node_with_an_old_counter_and_a_current_log_is_not_named() -> Re
     assert!(simulation.get_evidence(origin).is_empty());
     simulation.deliver_packet(restored, origin, vote);
     simulation.run_for(Duration::from_secs(3))?;
-    report_outcome(simulation.get_evidence(origin).is_empty());
+    expect_failure(simulation.get_evidence(origin).is_empty());
     Ok(())
 }

@@ -1,15 +1,12 @@
 //! The quorum needs a node whose link is slow.
 
-use std::io::Write;
-use std::panic::{UnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use nuvale_consensus::{Envelope, Message, Recipients};
 use nuvale_simulator::{HostIndex, Packet, Scenario, Simulation, Violation};
+use nuvale_test_support::expect_failure;
 use nuvale_types::{Epoch, NodeId};
 use rayon::prelude::*;
-
-use crate::known_issues::report_outcome;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -17,6 +14,23 @@ const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(2);
 const LEADER_CHANGE_TIME: Duration = Duration::from_millis(400);
 const MIN_LINK_UTILIZATION: f64 = 0.7;
 const ENTRY_BYTES: usize = 50_000;
+
+/// Separates a missed target of `docs/threat-model.md` from a broken promise.
+#[derive(Debug)]
+enum Failure {
+    MissedTarget(String),
+    Violation(Violation),
+}
+
+impl From<Violation> for Failure {
+    fn from(violation: Violation) -> Self {
+        Self::Violation(violation)
+    }
+}
+
+fn check_target(is_met: bool, summary: &str) -> Result<(), Failure> {
+    if is_met { Ok(()) } else { Err(Failure::MissedTarget(summary.to_owned())) }
+}
 
 /// Returns a cluster of seven with one entry, and its hosts from the leader on.
 fn start_cluster(seed: u64, delay_us: u64) -> Result<(Simulation, [HostIndex; 7]), Violation> {
@@ -76,7 +90,7 @@ fn check_burst(
     faulty_peers: FaultyPeers,
     is_missed: bool,
     leader_change_time: Duration,
-) -> Result<(), Violation> {
+) -> Result<(), Failure> {
     let (mut simulation, hosts) = start_cluster(0, delay_us)?;
     let slow = hosts[4];
     let (FaultyPeers::Stopped(offsets)
@@ -122,14 +136,16 @@ fn check_burst(
         simulation.get_status(origins[0]).view
     );
     let transfer_time = Duration::from_secs_f64(carried_bytes / bytes_per_second);
-    assert!(burst_bytes >= MIN_LINK_UTILIZATION * carried_bytes, "{summary}");
+    check_target(burst_bytes >= MIN_LINK_UTILIZATION * carried_bytes, &summary)?;
     let timeout = transfer_time + RESUMPTION_TIMEOUT;
-    assert!(resumption_time <= timeout, "resumed after {resumption_time:?}; {summary}");
-    assert!(duration <= timeout + leader_change_time, "{summary}");
-    Ok(())
+    check_target(
+        resumption_time <= timeout,
+        &format!("resumed after {resumption_time:?}; {summary}"),
+    )?;
+    check_target(duration <= timeout + leader_change_time, &summary)
 }
 
-fn check_bursts(is_missed: bool, leader_change_time: Duration) -> Result<(), Violation> {
+fn check_bursts(is_missed: bool, leader_change_time: Duration) -> Result<(), Failure> {
     let bursts = [(1e6, 8), (1e6, 40), (15e6, 80), (250e6, 80)];
     let links = [(200, false), (200, true), (30_000, false), (30_000, true)];
     let cases: Vec<_> = bursts.iter().flat_map(|burst| links.map(|link| (*burst, link))).collect();
@@ -179,7 +195,7 @@ fn check_padding(faulty_offset: usize, timeout: Duration) -> Result<(), Violatio
 fn check_catch_up_with_padding(
     faulty_offsets: [usize; 2],
     (padding_share, delay_us): (f64, u64),
-) -> Result<(), Violation> {
+) -> Result<(), Failure> {
     let (bytes_per_second, entry_count, entry_bytes) = (1e6, 100, 60_000);
     let (mut simulation, hosts) = start_cluster(1, delay_us)?;
     let (faulty, origin, slow) = (faulty_offsets.map(|offset| hosts[offset]), hosts[3], hosts[4]);
@@ -213,21 +229,20 @@ fn check_catch_up_with_padding(
          {honest_bytes} bytes of honest peers in {duration:?}"
     );
     let stored_bytes = entry_count as f64 * entry_bytes as f64;
-    assert!(stored_bytes >= MIN_LINK_UTILIZATION * honest_bytes, "{summary}");
+    check_target(stored_bytes >= MIN_LINK_UTILIZATION * honest_bytes, &summary)?;
     let transfer_time = Duration::from_secs_f64(honest_bytes / (bytes_per_second - padding_rate));
-    assert!(duration <= transfer_time + RESUMPTION_TIMEOUT, "{summary}");
-    Ok(())
+    check_target(duration <= transfer_time + RESUMPTION_TIMEOUT, &summary)
 }
 
 #[test]
-fn catch_up_uses_the_capacity_that_padding_leaves() -> Result<(), Violation> {
+fn catch_up_uses_the_capacity_that_padding_leaves() -> Result<(), Failure> {
     let links = [(0.2, 200), (0.2, 30_000), (0.5, 200), (0.5, 30_000)];
     let cases = [[0, 1], [5, 6]].map(|offsets| links.map(|link| (offsets, link))).concat();
     cases.into_par_iter().try_for_each(|(offsets, link)| check_catch_up_with_padding(offsets, link))
 }
 
 #[test]
-fn silent_leaders_do_not_get_the_backoff_of_a_burst() -> Result<(), Violation> {
+fn silent_leaders_do_not_get_the_backoff_of_a_burst() -> Result<(), Failure> {
     let peers = [[0, 1], [1, 2], [2, 3], [5, 6], [6, 0]].map(FaultyPeers::Silent);
     let cases = [(200, false), (200, true)].map(|link| peers.map(|peers| (link, peers))).concat();
     cases
@@ -246,12 +261,12 @@ fn padding_delays_a_fetch_by_at_most_3_mib() -> Result<(), Violation> {
 }
 
 #[test]
-fn a_current_node_receives_a_burst_once() -> Result<(), Violation> {
+fn a_current_node_receives_a_burst_once() -> Result<(), Failure> {
     check_bursts(false, Duration::ZERO)
 }
 
 #[test]
-fn a_restarted_node_fetches_an_uncommitted_burst_once() -> Result<(), Violation> {
+fn a_restarted_node_fetches_an_uncommitted_burst_once() -> Result<(), Failure> {
     check_bursts(true, LEADER_CHANGE_TIME)
 }
 
@@ -263,21 +278,15 @@ fn a_lagging_quorum_commits_in_time_if_every_round_trip_is_60_ms() {
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
-/// For the cases that miss the target of `docs/threat-model.md`. Prints whether `check` misses it, and
-/// fails on any other panic or on a violation.
-fn expect_missed_target(check: impl FnOnce() -> Result<(), Violation> + UnwindSafe) {
-    let outcome = match catch_unwind(check) {
-        Ok(result) => result.map(|()| "XPASS").unwrap(),
-        Err(panic) => {
-            // Only the assertions on the target name the link's delay.
-            let message = panic.downcast::<String>().unwrap();
-            assert!(message.contains("00 us"), "{message}");
-            "XFAIL"
+fn expect_missed_target(check: impl FnOnce() -> Result<(), Failure>) {
+    match check() {
+        Ok(()) => expect_failure(true),
+        Err(Failure::MissedTarget(summary)) => {
+            println!("{summary}");
+            expect_failure(false);
         }
-    };
-    let line = format!("{outcome} {}\n", std::thread::current().name().unwrap_or_default());
-    // The test harness would capture the output of `eprintln!`.
-    std::io::stderr().write_all(line.as_bytes()).unwrap();
+        Err(Failure::Violation(violation)) => panic!("{violation:?}"),
+    }
 }
 
 #[test]
@@ -328,6 +337,6 @@ fn known_issue_hedging_writers_leave_a_slow_link_its_target() -> Result<(), Viol
     measure_commit_time(&mut simulation, hosts[0], 41)?;
     assert_eq!(simulation.get_status(hosts[0]).committed_size, 41);
     let utilization = (40 * ENTRY_BYTES) as f64 / simulation.get_carried_bytes(hosts[4]) as f64;
-    report_outcome(utilization >= MIN_LINK_UTILIZATION);
+    expect_failure(utilization >= MIN_LINK_UTILIZATION);
     Ok(())
 }

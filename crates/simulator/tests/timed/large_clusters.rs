@@ -5,8 +5,7 @@ use std::path::Path;
 use nuvale_bench::faults::FaultSchedule;
 use nuvale_bench::workload::Workload;
 use nuvale_simulator::timed::{Profile, Simulation, SimulationReport};
-
-use crate::known_issues::report_outcome;
+use nuvale_test_support::expect_failure;
 
 /// 40 members append 1,500 entries a second on `lan`. The `steps` begin after the first second, and the
 /// run continues for `duration_s`.
@@ -98,7 +97,7 @@ fn known_issue_silent_relays_replace_no_honest_leader_on_slow_machines() {
     let report = simulation.run().unwrap();
     println!("{report}");
     assert!(report.clients.seconds[0].latency.p99_ms < 500.0);
-    report_outcome(
+    expect_failure(
         report.cluster.leader_changes.is_empty() && report.clients.total.latency.max_ms < 2000.0,
     );
 }
@@ -113,5 +112,5 @@ fn known_issue_p99_is_under_50_ms_with_100_nodes() {
     let report = Simulation::new(profile, workload, 100).run().unwrap();
     println!("{report}");
     assert_eq!(report.clients.total.failed_count, 0);
-    report_outcome(report.clients.total.latency.p99_ms < 50.0);
+    expect_failure(report.clients.total.latency.p99_ms < 50.0);
 }

@@ -1,7 +1,5 @@
 //! Runs with the model of time, links and disks.
 
-#[path = "../simulation/known_issues.rs"]
-mod known_issues;
 mod large_clusters;
 mod outages;
 mod profiles;

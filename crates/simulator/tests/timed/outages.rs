@@ -5,9 +5,8 @@ use std::path::Path;
 use nuvale_bench::faults::FaultSchedule;
 use nuvale_bench::workload::Workload;
 use nuvale_simulator::timed::{Profile, Simulation, SimulationReport};
+use nuvale_test_support::expect_failure;
 use rayon::prelude::*;
-
-use crate::known_issues::report_outcome;
 
 const CONNECTION_COUNT: u64 = 700;
 /// Three seconds of the retry budget, and for each client a first connection for reads and two retries.
@@ -72,5 +71,5 @@ fn known_issue_no_append_times_out_after_all_nodes_are_down_for_five_seconds() {
     let report = simulation.run().unwrap();
     println!("{report}");
     assert!(report.clients.seconds[2].latency.p99_ms < 1000.0, "{report}");
-    report_outcome(report.clients.total.failed_count == 0);
+    expect_failure(report.clients.total.failed_count == 0);
 }

@@ -5,9 +5,8 @@ use std::path::Path;
 use nuvale_bench::faults::FaultSchedule;
 use nuvale_bench::workload::Workload;
 use nuvale_simulator::timed::{Profile, Simulation};
+use nuvale_test_support::expect_failure;
 use nuvale_types::CommitRule;
-
-use crate::known_issues::report_outcome;
 
 /// Seven nodes, and 40 members that append 2,000 entries a second for `duration_s`.
 fn build_simulation(profile_name: &str, duration_s: f64, faults: &str) -> Simulation {
@@ -132,7 +131,7 @@ fn known_issue_an_overloaded_cluster_keeps_its_honest_leader() {
     let faults = r#"steps = [{ at_s = 1, action = "slow", disk_factor = 100 }]"#;
     let report = build_simulation("lan", 3.0, faults).run().unwrap();
     assert_eq!(report.clients.total.failed_count, 0, "{report}");
-    report_outcome(report.cluster.leader_changes.is_empty());
+    expect_failure(report.cluster.leader_changes.is_empty());
 }
 
 #[test]
@@ -143,7 +142,7 @@ fn known_issue_p99_is_under_50_ms_at_the_peak_on_separate_machines() {
     let report =
         Simulation { workload, seed: 1, ..build_simulation("measured", 1.0, "") }.run().unwrap();
     assert_eq!(report.clients.total.failed_count, 0, "{report}");
-    report_outcome(report.clients.total.latency.p99_ms < 50.0);
+    expect_failure(report.clients.total.latency.p99_ms < 50.0);
 }
 
 #[test]
@@ -156,5 +155,5 @@ fn known_issue_commits_across_three_sites_are_as_fast_as_with_trusted_enclaves()
             assert_eq!(report.clients.total.failed_count, 0, "{report}");
             report.clients.total.latency.p50_ms
         });
-    report_outcome(hybrid_ms <= 1.05 * trusted_ms);
+    expect_failure(hybrid_ms <= 1.05 * trusted_ms);
 }

@@ -4,9 +4,8 @@ use std::path::Path;
 
 use nuvale_bench::workload::Workload;
 use nuvale_simulator::timed::{Profile, Simulation, SimulationReport};
+use nuvale_test_support::expect_failure;
 use rayon::prelude::*;
-
-use crate::known_issues::report_outcome;
 
 fn run_small_writers(seed: u64, charges_committer_only: bool) -> SimulationReport {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
@@ -38,5 +37,5 @@ fn many_small_writers_group_until_the_signatures_fit() {
 
 #[test]
 fn known_issue_small_writers_meet_the_limits_if_the_committer_is_charged_each_response() {
-    report_outcome(meets_latency_limits(&run_small_writers(0, true)));
+    expect_failure(meets_latency_limits(&run_small_writers(0, true)));
 }

@@ -5,8 +5,7 @@ use std::path::Path;
 use nuvale_bench::faults::FaultSchedule;
 use nuvale_bench::workload::Workload;
 use nuvale_simulator::timed::{Profile, Simulation};
-
-use crate::known_issues::report_outcome;
+use nuvale_test_support::expect_failure;
 
 const MAX_P99_MS: f64 = 50.0;
 
@@ -31,5 +30,5 @@ fn known_issue_writers_leave_two_nodes_that_withhold_batches_within_two_seconds(
     let p99_ms = Vec::from_iter(report.clients.seconds.iter().map(|it| it.latency.p99_ms));
     println!("p99 per second is {p99_ms:?} ms");
     assert!(p99_ms[1] < MAX_P99_MS, "{report}");
-    report_outcome(p99_ms[4..].iter().all(|it| *it < MAX_P99_MS));
+    expect_failure(p99_ms[4..].iter().all(|it| *it < MAX_P99_MS));
 }

@@ -7,7 +7,7 @@ mod copies;
 mod discovery;
 mod foreign_objects;
 mod identity;
-pub mod known_issues;
+mod known_issues;
 mod local_damage;
 mod missing_positions;
 mod outage;

@@ -4,10 +4,10 @@
 use std::fs;
 
 use nuvale_storage::{CopyVerifier, StorageError, StorageOptions};
+use nuvale_test_support::expect_failure;
 use nuvale_types::{Digest, Epoch};
 use tempfile::{TempDir, tempdir};
 
-use crate::archive::known_issues::expect_failure;
 use crate::harness::*;
 
 /// Two directories with one log ID and all of `history`, and a snapshot at the end of each.
@@ -146,15 +146,13 @@ fn no_segment_is_replaced_for_rows_that_overlap() {
 /// The other segment 1 starts at a later block, and no damaged bytes have space for those in between.
 #[test]
 fn known_issue_a_replay_keeps_the_blocks_after_a_segment_of_another_backup() {
-    expect_failure(|| {
-        let history = History::with_blocks(300);
-        let [other, own] = write_continuations(&history);
-        fs::copy(get_segment_path(other.path(), 1), get_segment_path(own.path(), 1)).unwrap();
-        fs::remove_dir_all(own.path().join("index")).unwrap();
-        assert!(get_segment_path(own.path(), 2).exists());
-        let options = StorageOptions { repairs_log_gaps: true, ..build_options() };
-        let node = TestNode::open(own.path(), options);
-        assert!(node.storage.has_lost_records);
-        get_segment_path(own.path(), 2).exists()
-    });
+    let history = History::with_blocks(300);
+    let [other, own] = write_continuations(&history);
+    fs::copy(get_segment_path(other.path(), 1), get_segment_path(own.path(), 1)).unwrap();
+    fs::remove_dir_all(own.path().join("index")).unwrap();
+    assert!(get_segment_path(own.path(), 2).exists());
+    let options = StorageOptions { repairs_log_gaps: true, ..build_options() };
+    let node = TestNode::open(own.path(), options);
+    assert!(node.storage.has_lost_records);
+    expect_failure(get_segment_path(own.path(), 2).exists());
 }

@@ -13,12 +13,12 @@ use nuvale_storage::{
     ArchiveFault, ArchiveOptions, Ledger, LogOffset, LogReader, RecordKind, StorageError,
     StorageOptions, install_join_snapshot,
 };
+use nuvale_test_support::expect_failure;
 use nuvale_types::fixtures::{build_certificate, sign_configuration_record};
 use nuvale_types::merkle::{SubtreeSource, prove_consistency, prove_inclusion};
 use nuvale_types::{ControlRecord, Digest, MemberId, Position};
 use tempfile::tempdir;
 
-use crate::archive::known_issues::expect_failure;
 use crate::harness::*;
 
 const FIRST_SEGMENTS: [&str; 2] = ["log/0000000000.segment", "log/joined-0000000000.segment"];
@@ -553,19 +553,17 @@ fn a_search_by_time_fails_only_within_lost_blocks() {
 /// The proof needs the hash of a subtree that has both the last stored entries and the first lost ones.
 #[test]
 fn known_issue_an_entry_before_lost_blocks_has_an_inclusion_proof() {
-    expect_failure(|| {
-        let (history, directory) = (History::with_blocks(200), tempdir().unwrap());
-        let mut node = join(&history, 150, directory.path(), build_options());
-        fill_history(&mut node, &history, 20);
-        node.storage.history[0].accept_gap();
-        node.storage.history[0].set_gap_refused(true);
-        let (reader, size) = (node.storage.ledger.get_reader(), node.get_size());
-        assert!(reader.read_leaves(0..1, 2000, |_, _| true).unwrap() == history.leaves[..1]);
-        prove_inclusion(&reader, size - 1, size).unwrap();
-        let result = prove_inclusion(&reader, 0, size);
-        assert!(matches!(result, Ok(_) | Err(StorageError::MissingHistory)), "{result:?}");
-        result.is_ok()
-    });
+    let (history, directory) = (History::with_blocks(200), tempdir().unwrap());
+    let mut node = join(&history, 150, directory.path(), build_options());
+    fill_history(&mut node, &history, 20);
+    node.storage.history[0].accept_gap();
+    node.storage.history[0].set_gap_refused(true);
+    let (reader, size) = (node.storage.ledger.get_reader(), node.get_size());
+    assert!(reader.read_leaves(0..1, 2000, |_, _| true).unwrap() == history.leaves[..1]);
+    prove_inclusion(&reader, size - 1, size).unwrap();
+    let result = prove_inclusion(&reader, 0, size);
+    assert!(matches!(result, Ok(_) | Err(StorageError::MissingHistory)), "{result:?}");
+    expect_failure(result.is_ok());
 }
 
 #[test]

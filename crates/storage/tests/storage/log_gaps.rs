@@ -6,11 +6,11 @@ use std::path::Path;
 use nuvale_execution::Commit;
 use nuvale_execution::fixtures::Branch;
 use nuvale_storage::{RecordKind, StorageOptions};
+use nuvale_test_support::expect_failure;
 use nuvale_types::fixtures::{build_certificate, sign_configuration_record};
 use nuvale_types::{ControlRecord, Epoch, Height};
 use tempfile::{TempDir, tempdir};
 
-use crate::archive::known_issues::expect_failure;
 use crate::harness::*;
 
 fn open_node(directory: &Path) -> TestNode {
@@ -125,30 +125,30 @@ fn a_replay_keeps_the_blocks_after_a_damaged_recovery_block() {
 /// The peer has committed one more block in the epoch, for which the damaged bytes have no space.
 #[test]
 fn known_issue_a_replay_keeps_the_blocks_after_an_epoch_that_peers_have_ended_later() {
-    expect_failure(|| {
-        let (directory, genesis) = (tempdir().unwrap(), build_genesis());
-        let record = sign_configuration_record(&genesis, genesis.configuration().clone());
-        let branch = (Branch::new(genesis.clone()))
-            .add_control_record(ControlRecord::Configuration(record.into()))
-            .add_pipelined_entry("skipped");
-        let [own_end, peer_end] = [1, 2].map(|count| {
-            let header = branch.blocks[count - 1].full_block.block.header;
-            let certificate = build_certificate(&genesis, header, 4).verify(&genesis).unwrap();
-            Commit { blocks: branch.blocks[..count].to_vec(), certificate }
-        });
-        let mut history = History::with_blocks(0);
-        history.builder.state.apply_commit(&own_end);
-        history.commits.push(own_end);
-        history.add_blocks(5);
-        history.write_to(directory.path(), 0);
-        damage_record(directory.path(), &read_records(directory.path())[1]);
-        let node = open_node(directory.path());
-        node.storage.ledger.accept_gap_certificate(peer_end.certificate.as_shared());
-        assert!(node.storage.ledger.repair_block(&peer_end.blocks[1].full_block).unwrap());
-        node.storage.ledger.close_log_gaps().unwrap();
-        drop(node);
-        open_node(directory.path()).get_size() == history.builder.state.frontier().size()
+    let (directory, genesis) = (tempdir().unwrap(), build_genesis());
+    let record = sign_configuration_record(&genesis, genesis.configuration().clone());
+    let branch = (Branch::new(genesis.clone()))
+        .add_control_record(ControlRecord::Configuration(record.into()))
+        .add_pipelined_entry("skipped");
+    let [own_end, peer_end] = [1, 2].map(|count| {
+        let header = branch.blocks[count - 1].full_block.block.header;
+        let certificate = build_certificate(&genesis, header, 4).verify(&genesis).unwrap();
+        Commit { blocks: branch.blocks[..count].to_vec(), certificate }
     });
+    let mut history = History::with_blocks(0);
+    history.builder.state.apply_commit(&own_end);
+    history.commits.push(own_end);
+    history.add_blocks(5);
+    history.write_to(directory.path(), 0);
+    damage_record(directory.path(), &read_records(directory.path())[1]);
+    let node = open_node(directory.path());
+    node.storage.ledger.accept_gap_certificate(peer_end.certificate.as_shared());
+    assert!(node.storage.ledger.repair_block(&peer_end.blocks[1].full_block).unwrap());
+    node.storage.ledger.close_log_gaps().unwrap();
+    drop(node);
+    expect_failure(
+        open_node(directory.path()).get_size() == history.builder.state.frontier().size(),
+    );
 }
 
 /// Of the large blocks, only the first is written. The log is then as if truncation had removed them all.

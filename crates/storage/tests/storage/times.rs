@@ -6,10 +6,10 @@ use std::sync::Arc;
 use nuvale_execution::fixtures::ChainBuilder;
 use nuvale_execution::{Commit, ExecutedBlock, FullBlock, LogRecord};
 use nuvale_storage::{Ledger, StorageError, install_join_snapshot};
+use nuvale_test_support::expect_failure;
 use nuvale_types::fixtures::{derive_operator_key, sign_configuration_record};
 use nuvale_types::{Batch, ConfigurationRecord, Position, RecoveryPlan};
 
-use crate::archive::known_issues::expect_failure;
 use crate::harness::{
     History, TestNode, build_genesis, build_options, build_records, build_stream, flip_bit,
     get_segment_path, read_records, wait_until,
@@ -296,16 +296,14 @@ fn read_time_after_recovery(times_ms: [u64; 3], is_history_lost: bool) -> u64 {
 
 #[test]
 fn known_issue_a_recovery_after_decreased_headers_lowers_no_block_time() {
-    expect_failure(|| {
-        assert_eq!(read_time_after_recovery([10, 20, 90], false), 90);
-        read_time_after_recovery([10, 90, 20], false) == 90
-    });
+    assert_eq!(read_time_after_recovery([10, 20, 90], false), 90);
+    expect_failure(read_time_after_recovery([10, 90, 20], false) == 90);
 }
 
 #[test]
 fn known_issue_the_loss_of_blocks_lowers_no_later_block_time() {
-    expect_failure(|| {
+    expect_failure(
         read_time_after_recovery([10, 20, 90], true)
-            == read_time_after_recovery([10, 20, 90], false)
-    });
+            == read_time_after_recovery([10, 20, 90], false),
+    );
 }

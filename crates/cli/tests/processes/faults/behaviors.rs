@@ -1,12 +1,12 @@
 //! Each behavior on the leader, on a follower and in pairs, under load.
 
+use nuvale_test_support::allow_timing_failure;
 use nuvale_types::{CommitRule, EvidenceKind, NodeId};
 
 use super::evidence::{ExpectedEvidence, check_offline_verification};
 use super::pinned_view::{ViewMode, inject_fault};
 use super::recorded_load::{LoadShape, RecordedLoad};
 use super::{get_successor, set_behavior, start_cluster, wait_until_replaced};
-use crate::known_issues::report_expected_failure;
 use crate::support::TestCluster;
 
 /// Nodes are selected by how many views after the current leader they lead.
@@ -107,7 +107,7 @@ async fn check_faults(faults: &[(u16, &str)], view_mode: ViewMode) {
         expected.wait_for_evidence(&cluster).await;
     }
     if view_mode == ViewMode::Unpinned {
-        report_expected_failure(has_fault_occurred);
+        allow_timing_failure(has_fault_occurred);
     }
 }
 

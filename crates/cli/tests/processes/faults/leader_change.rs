@@ -9,13 +9,13 @@ use std::fs;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use nuvale_client::{CommittedEntry, StreamWriter};
+use nuvale_test_support::allow_timing_failure;
 use nuvale_types::{CommitRule, EvidenceKind, NodeId};
 
 use super::evidence::{ExpectedEvidence, check_offline_verification};
 use super::pinned_view::{ViewMode, inject_fault};
 use super::recorded_load::{LoadShape, RecordedLoad};
 use super::{find_view_and_leader, get_successor, open_writer, start_tuned_cluster};
-use crate::known_issues::report_expected_failure;
 use crate::support::{TestCluster, wait_until};
 
 const MIN_UNCOMMITTED_ENTRY_COUNT: u64 = 7500;
@@ -114,7 +114,7 @@ async fn run_scenario(scenario: Scenario, view_mode: ViewMode) {
     let has_backlog = count >= MIN_UNCOMMITTED_ENTRY_COUNT;
     match view_mode {
         ViewMode::Pinned => assert!(has_backlog, "only {count} entries were uncommitted"),
-        ViewMode::Unpinned => report_expected_failure(has_fault_occurred && has_backlog),
+        ViewMode::Unpinned => allow_timing_failure(has_fault_occurred && has_backlog),
     }
 }
 

@@ -1,16 +1,16 @@
 //! Known issues of a recovery from logs that have lost durable writes.
 
+use nuvale_test_support::expect_failure;
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 
-use super::expect_failure;
 use crate::reconfiguration::disaster::format_export;
 use crate::reconfiguration::outdated_logs::{invoke_export_without_counter, lose_last_write};
 
 /// The other survivor was down, so no report has the lost vote.
 #[tokio::test]
 async fn a_crashed_log_without_its_last_writes_is_refused_without_its_counter() {
-    expect_failure(async {
+    let is_correct = async {
         let mut cluster = lose_last_write().await;
         cluster.wipe_state(NodeId(0), &[StatePart::Counter]).unwrap();
         let outcome = invoke_export_without_counter(&cluster).run().await;
@@ -25,6 +25,6 @@ async fn a_crashed_log_without_its_last_writes_is_refused_without_its_counter() 
         let outcome = cluster.invoke_as_operator(&plan).run().await;
         assert!(matches!(outcome.exit_code, Some(0 | 1)), "{}", outcome.stderr);
         outcome.exit_code == Some(1)
-    })
-    .await;
+    };
+    expect_failure(is_correct.await);
 }

@@ -1,10 +1,10 @@
 //! Changes of the members, auditors and operators.
 
 use nuvale_client::ClientOptions;
+use nuvale_test_support::allow_timing_failure;
 use nuvale_types::Position;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
-use crate::known_issues::report_expected_failure;
 use crate::support::{Load, Outcome, TestCluster};
 
 #[tokio::test]
@@ -40,7 +40,7 @@ async fn revoked_keys_cannot_connect_append_read_or_sign() {
 /// A loaded machine can exceed that timeout.
 #[tokio::test]
 async fn a_member_appends_within_3_s_until_its_key_is_revoked() {
-    report_expected_failure(check_revoked_keys("3s").await);
+    allow_timing_failure(check_revoked_keys("3s").await);
 }
 
 /// Returns false if the append before the revocation exceeds `append_timeout`.

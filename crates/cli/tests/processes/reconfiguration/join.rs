@@ -6,6 +6,7 @@ use std::time::Instant;
 use nuvale_api::files::read_key_file;
 use nuvale_client::ClientOptions;
 use nuvale_execution::{CommittedState, Replay};
+use nuvale_test_support::allow_timing_failure;
 use nuvale_testkit::local_cluster::{ClusterSpecification, StatePart};
 use nuvale_types::{Committee, MemberId, NodeId, StreamId, StreamKey};
 use serde_json::Value;
@@ -14,7 +15,6 @@ use tokio::task::JoinHandle;
 use super::disaster::{destroy_site, format_export, generate_replacements, install_plan};
 use super::false_reports::write_report;
 use crate::faults::recorded_load::{LoadShape, format_workload, get_committed_size};
-use crate::known_issues::report_expected_failure;
 use crate::support::{Load, TIMEOUT, TestCluster, get_numbers, wait_until};
 
 /// `Load` leaves this member idle.
@@ -108,7 +108,7 @@ async fn a_new_node_votes_before_it_has_the_history_and_refuses_to_answer_for_it
         futures::future::join_all(commands.iter().map(check_command)),
         futures::future::join_all(commands.iter().map(is_refused_within_2_s)),
     );
-    report_expected_failure(!timely_refusals.contains(&false));
+    allow_timing_failure(!timely_refusals.contains(&false));
     let (member_id, stream_id) = (MemberId(OLD_MEMBER), StreamId(0));
     let key_file = cluster.get_directory().get_member_key_file(member_id);
     let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };

@@ -1,7 +1,8 @@
 use nuvale_flow::peer::Backlog;
+use nuvale_test_support::expect_failure;
 
 use super::*;
-use crate::fixtures::{build_environment, report_outcome};
+use crate::fixtures::build_environment;
 
 const FAULTY_PEER: NodeId = NodeId(1);
 const SILENT_PEER: NodeId = NodeId(2);
@@ -152,11 +153,11 @@ fn a_stalled_sender_does_not_pass_for_a_stalled_link() {
 
 #[test]
 fn known_issue_a_stall_between_two_frames_causes_no_request() {
-    report_outcome(measure_request_after_stall_ms(1000, true) > 1000);
+    expect_failure(measure_request_after_stall_ms(1000, true) > 1000);
 }
 
 /// Probes are answered after 1 s, and TCP retransmits the backlog after 0.2, 0.6 and 1.4 s.
 #[test]
 fn known_issue_no_request_precedes_the_retransmission_after_a_stall() {
-    report_outcome(measure_request_after_stall_ms(1000, false) > 1400);
+    expect_failure(measure_request_after_stall_ms(1000, false) > 1400);
 }

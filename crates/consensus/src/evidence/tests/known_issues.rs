@@ -1,7 +1,8 @@
 //! The README's known issues. Each test asserts a control, and reports a case that is expected to fail.
 
+use nuvale_test_support::expect_failure;
+
 use super::*;
-use crate::fixtures::report_outcome;
 
 #[test]
 fn votes_that_are_over_1024_heights_apart_become_evidence() {
@@ -12,7 +13,7 @@ fn votes_that_are_over_1024_heights_apart_become_evidence() {
         node.store_statements() == CONFLICTING_VOTES
     };
     assert!(has_evidence(1024));
-    report_outcome(has_evidence(1025));
+    expect_failure(has_evidence(1025));
 }
 
 #[test]
@@ -30,7 +31,7 @@ fn a_vote_beyond_the_quota_is_kept_during_an_archive_outage() {
         node.store_statements() == CONFLICTING_VOTES
     };
     assert!(has_evidence(0..0));
-    report_outcome(has_evidence(1..300));
+    expect_failure(has_evidence(1..300));
 }
 
 /// The store finds the pair later, unless the node crashes first.
@@ -47,5 +48,5 @@ fn an_invalid_vote_between_two_votes_of_a_slot_delays_no_evidence() {
         matches!(node.witness.poll_event(), Some(WitnessEvent::StoreEvidence(_)))
     };
     assert!(has_evidence(false));
-    report_outcome(has_evidence(true));
+    expect_failure(has_evidence(true));
 }

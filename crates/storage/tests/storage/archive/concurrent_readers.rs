@@ -1,5 +1,7 @@
 //! A reader in another process, such as an audit, while the node's archive changes.
 
+use nuvale_test_support::expect_failure;
+
 use super::backups::commit_missing_blocks;
 use super::*;
 
@@ -39,25 +41,25 @@ fn a_reader_follows_an_archive_that_is_set_up_and_then_moved() {
 
 #[test]
 fn known_issue_a_reader_keeps_its_archive_if_it_cannot_reach_the_new_one() {
-    known_issues::expect_failure(|| {
-        let (tiers, history) = (Tiers::new(), History::with_blocks(400));
-        history.write_to(&tiers.get_data_path(""), history.commits.len());
-        let node = tiers.open(tiers.change_options(|options| options.store = None));
-        tiers.wait_until_evicted(&[SEGMENT]);
-        wait_until("every file is uploaded", || get_status(&node).backlog_bytes == 0);
-        drop(node);
-        let reader = LogReader::open(&tiers.get_data_path("")).unwrap();
+    let (tiers, history) = (Tiers::new(), History::with_blocks(400));
+    history.write_to(&tiers.get_data_path(""), history.commits.len());
+    let node = tiers.open(tiers.change_options(|options| options.store = None));
+    tiers.wait_until_evicted(&[SEGMENT]);
+    wait_until("every file is uploaded", || get_status(&node).backlog_bytes == 0);
+    drop(node);
+    let reader = LogReader::open(&tiers.get_data_path("")).unwrap();
 
-        let moved_path = tiers.root.path().join("moved");
-        fs::rename(tiers.get_archive_path(), &moved_path).unwrap();
-        let url = format!("file://{}", moved_path.display());
-        let node = tiers.open(tiers.change_options(|it| (it.url, it.store) = (url.clone(), None)));
-        wait_until("the manifest has the new URL", || {
-            let manifest = fs::read(tiers.get_data_path("archive.manifest")).unwrap();
-            String::from_utf8_lossy(&manifest).contains(&url)
-        });
-        drop(node);
-        fs::rename(&moved_path, tiers.get_archive_path()).unwrap();
-        reader.scan(LogOffset::START).all(|item| matches!(item, Ok(LogItem::Record(_))))
+    let moved_path = tiers.root.path().join("moved");
+    fs::rename(tiers.get_archive_path(), &moved_path).unwrap();
+    let url = format!("file://{}", moved_path.display());
+    let node = tiers.open(tiers.change_options(|it| (it.url, it.store) = (url.clone(), None)));
+    wait_until("the manifest has the new URL", || {
+        let manifest = fs::read(tiers.get_data_path("archive.manifest")).unwrap();
+        String::from_utf8_lossy(&manifest).contains(&url)
     });
+    drop(node);
+    fs::rename(&moved_path, tiers.get_archive_path()).unwrap();
+    expect_failure(
+        reader.scan(LogOffset::START).all(|item| matches!(item, Ok(LogItem::Record(_)))),
+    );
 }

@@ -5,11 +5,11 @@ use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
 use futures::FutureExt;
+use nuvale_test_support::allow_timing_failure;
 use nuvale_types::{Certificate, View};
 
 use super::*;
 use crate::faults::{find_view_and_leader, set_behavior, start_cluster};
-use crate::known_issues::report_expected_failure;
 
 struct ForkedCluster {
     cluster: TestCluster,
@@ -63,16 +63,16 @@ async fn try_fork_cluster() -> Option<ForkedCluster> {
 
 #[tokio::test]
 async fn enclave_only_clients_see_different_entries_at_one_position() {
-    let Some(fork) = try_fork_cluster().await else { return report_expected_failure(false) };
+    let Some(fork) = try_fork_cluster().await else { return allow_timing_failure(false) };
     assert_forked(&fork.ledgers);
-    report_expected_failure(true);
+    allow_timing_failure(true);
 }
 
 #[tokio::test]
 async fn the_audit_finds_the_fork_of_an_enclave_only_ledger() {
-    let Some(fork) = try_fork_cluster().await else { return report_expected_failure(false) };
+    let Some(fork) = try_fork_cluster().await else { return allow_timing_failure(false) };
     check_fork_audits(&fork.cluster, fork.leader, &fork.receipts).await;
-    report_expected_failure(true);
+    allow_timing_failure(true);
 }
 
 /// Holds with or without a conflict, so it is no expected failure.
@@ -95,7 +95,7 @@ async fn one_entry_on_an_idle_ledger_exposes_the_leader() {
         ExpectedEvidence::from_required(&[(leader, EvidenceKind::ConflictingProposals)]);
     let has_fault_occurred = expected.retain_formed_evidence(&cluster).await;
     expected.wait_for_evidence(&cluster).await;
-    report_expected_failure(has_fault_occurred);
+    allow_timing_failure(has_fault_occurred);
 }
 
 #[tokio::test]
@@ -118,5 +118,5 @@ async fn check_reports_p2_for_an_enclave_only_ledger() {
         // A leader change during the fork can stop the nodes that `check` reads.
         assert!(has_view_ended(&cluster, view).await, "{}{}", check.stdout, check.stderr);
     }
-    report_expected_failure(has_reported_fork);
+    allow_timing_failure(has_reported_fork);
 }
