@@ -71,6 +71,10 @@ pub enum Message {
     OfferBatches(Vec<Digest>),
     /// V1: tells an origin that its batch has arrived.
     BatchReceived(Acknowledgement),
+    /// V1: a write to the sender's log or counter is in progress, and has lasted `delay_us`.
+    SlowWrite {
+        delay_us: u32,
+    },
 
     /// Asks for committed blocks of the envelope's epoch, which may have ended.
     FetchCommitted(PageRequest),
@@ -156,7 +160,6 @@ pub struct Vote {
 /// What an origin needs to judge the leader, and to know which nodes are well placed to lead (V1).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Acknowledgement {
-    /// `Digest::ZERO` names no batch, and announces a write in progress that takes `vote_latency_us`.
     pub digest: Digest,
     /// How long the sender takes from validating a block to voting for it.
     pub vote_latency_us: u32,

@@ -138,6 +138,7 @@ impl Forgery<'_> {
             | Message::HaveBatches(digests) => {
                 alter_list(digests, self.random);
             }
+            Message::SlowWrite { delay_us } => *delay_us = u32::MAX,
             Message::BatchReceived(acknowledgement) => {
                 acknowledgement.vote_latency_us = u32::MAX;
                 acknowledgement.distance_us = Some(self.random.choose_from([0, u32::MAX]));

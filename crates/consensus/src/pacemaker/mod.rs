@@ -19,7 +19,7 @@ use std::time::Duration;
 use nuvale_enclave::Counter;
 use nuvale_execution::FullBlock;
 use nuvale_flow::{Backoff, MovingAverage};
-use nuvale_types::{Batch, CommitPath, Digest, NodeId, SigningKey, Timeout, VerifyError, View};
+use nuvale_types::{Batch, CommitPath, NodeId, SigningKey, Timeout, VerifyError, View};
 
 use self::baseline::Baseline;
 use self::suspensions::Suspensions;
@@ -261,11 +261,11 @@ impl Pacemaker {
         acknowledgement: Acknowledgement,
         now: Timestamp,
     ) {
-        if acknowledgement.digest == Digest::ZERO {
-            let delay = Duration::from_micros(acknowledgement.vote_latency_us.into());
-            return self.write_delays.record_announcement(peer, delay, now);
-        }
         self.baseline.record_acknowledgement(peer, acknowledgement, &self.config, now);
+    }
+
+    pub fn record_slow_write(&mut self, peer: NodeId, delay_us: u32, now: Timestamp) {
+        self.write_delays.record_announcement(peer, Duration::from_micros(delay_us.into()), now);
     }
 
     /// Call it at each step, with the counts of the log and of the counter.

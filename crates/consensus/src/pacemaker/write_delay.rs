@@ -4,14 +4,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nuvale_types::{Digest, NodeId};
+use nuvale_types::NodeId;
 
 use super::baseline::encode_microseconds;
 use crate::core::WriteCounts;
 use crate::environment::{ConnectedPeers, Environment};
 use crate::epoch_config::EpochConfig;
 use crate::ranking::find_ranked;
-use crate::{Acknowledgement, Message, Timestamp};
+use crate::{Message, Timestamp};
 
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(1);
@@ -68,11 +68,9 @@ impl WriteDelays {
             && self.announced.get(&config.node_id).is_none_or(is_due)
         {
             self.record_announcement(config.node_id, delay, now);
-            environment.outbox.broadcast(Message::BatchReceived(Acknowledgement {
-                digest: Digest::ZERO,
-                vote_latency_us: encode_microseconds(delay),
-                distance_us: None,
-            }));
+            environment
+                .outbox
+                .broadcast(Message::SlowWrite { delay_us: encode_microseconds(delay) });
         }
     }
 

@@ -172,6 +172,10 @@ impl Replica {
                     self.environment.now(),
                 );
             }
+            Message::SlowWrite { delay_us } => {
+                self.config.committee.get_voter(sender)?;
+                self.pacemaker.record_slow_write(sender, delay_us, self.environment.now());
+            }
             Message::CommittedPage(page) => self.handle_page(sender, page),
             Message::Poll { nonce } => self.answer_poll(sender, nonce),
             Message::PollReply { reply, certificate, statements } => {

@@ -81,6 +81,9 @@ impl Inbound {
                         Message::BatchReceived(acknowledgement) => {
                             self.peers.record_vote_latency(sender, acknowledgement.vote_latency_us);
                         }
+                        Message::SlowWrite { delay_us } => {
+                            self.peers.record_vote_latency(sender, *delay_us)
+                        }
                         Message::PauseLiveTraffic(is_paused) => {
                             link.handle_pause_request(socket, *is_paused)
                         }

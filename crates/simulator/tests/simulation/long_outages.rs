@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nuvale_consensus::{Acknowledgement, Envelope, HeightWindows, Message, Status};
+use nuvale_consensus::{Envelope, HeightWindows, Message, Status};
 use nuvale_execution::LogRecord;
 use nuvale_simulator::{HostIndex, Packet, Scenario, Simulation, StatePart, Violation};
 use nuvale_test_support::expect_failure;
 use nuvale_types::fixtures::sign_submission;
-use nuvale_types::{Batch, BatchHeader, Digest, MemberId, NodeId, StreamHead, StreamId, StreamKey};
+use nuvale_types::{Batch, BatchHeader, MemberId, NodeId, StreamHead, StreamId, StreamKey};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -193,7 +193,11 @@ fn two_slow_counters_do_not_keep_a_failed_leader() -> Result<(), Violation> {
     append_blocks(&mut simulation, hosts[3], 2)?;
     simulation.run_for(Duration::from_secs(5))?;
     simulation.set_packet_filter(move |sender, _, packet| {
-        sender != hosts[0] || matches!(packet.find_message(), Some(Message::BatchReceived(_)))
+        sender != hosts[0]
+            || matches!(
+                packet.find_message(),
+                Some(Message::BatchReceived(_) | Message::SlowWrite { .. })
+            )
     });
     let size = simulation.get_status(hosts[3]).committed_size;
     simulation.submit_entries(0, hosts[3], 1);
@@ -279,9 +283,7 @@ fn false_write_delays_and_lost_timeouts_do_not_keep_a_failed_leader() -> Result<
     assert!(simulation.run_until(Duration::from_millis(1), COMMIT_TIMEOUT, is_entered)?);
 
     simulation.set_packet_filter(move |sender, _, _| !faulty.contains(&sender));
-    let announcement =
-        Acknowledgement { digest: Digest::ZERO, vote_latency_us: u32::MAX, distance_us: None };
-    let envelope = Envelope { epoch, message: Message::BatchReceived(announcement) };
+    let envelope = Envelope { epoch, message: Message::SlowWrite { delay_us: u32::MAX } };
     for (sender, recipient) in faulty.into_iter().flat_map(|it| honest.map(|host| (it, host))) {
         simulation.deliver_packet(sender, recipient, Packet::Message(envelope.clone()));
     }
@@ -292,14 +294,14 @@ fn false_write_delays_and_lost_timeouts_do_not_keep_a_failed_leader() -> Result<
     Ok(())
 }
 
-/// Release 0.4.0 announces no slow write.
+/// The announcements of a slow write may be lost.
 #[test]
 fn a_slow_counter_commits_without_announcements() -> Result<(), Violation> {
     let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
     simulation.set_counter_channel_delay(hosts[4], Duration::from_secs(9));
     [hosts[0], hosts[6]].iter().for_each(|host| simulation.stop_host(*host));
     simulation.set_packet_filter(|_, _, packet| {
-        !matches!(packet.find_message(), Some(Message::BatchReceived(it)) if it.digest == Digest::ZERO)
+        !matches!(packet.find_message(), Some(Message::SlowWrite { .. }))
     });
     assert_first_commit(&mut simulation, hosts[3])
 }

@@ -124,6 +124,9 @@ impl Peers {
                 Message::BatchReceived(received) => {
                     self.routes.borrow_mut().record_vote_latency(sender, received.vote_latency_us);
                 }
+                Message::SlowWrite { delay_us } => {
+                    self.routes.borrow_mut().record_vote_latency(sender, delay_us);
+                }
                 Message::PauseLiveTraffic(is_paused) => {
                     self.is_paused[usize::from(sender.0)].set(is_paused)
                 }
