@@ -105,8 +105,6 @@ pub struct Tuning {
     pub batch_interval_us: Option<u32>,
     pub block_interval_us: Option<u32>,
     pub pipeline_depth: Option<NonZeroU64>,
-    /// Has no effect. A `node.toml` of release 0.3.0 may have it.
-    pub max_attachment_bytes: Option<usize>,
     pub min_view_timeout_ms: Option<std::num::NonZeroU32>,
     pub direct_io: Option<bool>,
 }

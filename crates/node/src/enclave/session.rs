@@ -185,7 +185,7 @@ fn open_stream(path: &Path, options: &SessionOptions) -> anyhow::Result<(UnixStr
     stream.set_read_timeout(Some(RESPONSE_TIMEOUT))?;
     let version: u32 = read_frame(&stream).map_err(|error| match error.kind() {
         ErrorKind::WouldBlock => io::Error::other(format!(
-            "it sent no protocol version in {RESPONSE_TIMEOUT:?}: it hangs, or it is of version 0.1.0"
+            "it sent no protocol version in {RESPONSE_TIMEOUT:?}: it hangs"
         )),
         _ => error,
     })?;

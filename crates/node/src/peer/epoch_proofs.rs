@@ -15,7 +15,6 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::TlsConnector;
 
 use super::connection::Connector;
-use super::hello;
 
 pub const ALPN_PROTOCOL: &[u8] = b"nuvale-epochs";
 /// Above any block, which bounds the configuration record.
@@ -38,15 +37,9 @@ impl Connector {
         epoch: Epoch,
     ) -> anyhow::Result<Option<Arc<EpochProof>>> {
         let socket = self.connect_socket(peer).await?;
-        // Without the second protocol, an earlier release would log that this node has another version.
-        let tls =
-            build_unpinned_client_config(&self.host_key, &[ALPN_PROTOCOL, hello::ALPN_PROTOCOL]);
+        let tls = build_unpinned_client_config(&self.host_key, &[ALPN_PROTOCOL]);
         let exchange = async {
             let mut stream = TlsConnector::from(tls).connect(get_server_name(), socket).await?;
-            ensure!(
-                stream.get_ref().1.alpn_protocol() == Some(ALPN_PROTOCOL),
-                "it serves no epoch proofs"
-            );
             stream.write_u64_le(epoch.0).await?;
             stream.flush().await?;
             let length = stream.read_u32_le().await?;
