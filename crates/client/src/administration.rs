@@ -11,8 +11,8 @@ pub use nuvale_api::proto::NodeState;
 use nuvale_api::resolver::resolve_address;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{
-    Block, Digest, Epoch, Evidence, Height, NodeId, NodeIdentity, VerifiedCertificate,
-    VerifiedEvidence, VerifyError, View,
+    Block, Digest, Epoch, Evidence, FormatVersion, Height, NodeId, NodeIdentity,
+    VerifiedCertificate, VerifiedEvidence, VerifyError, View,
 };
 use tokio::time::timeout;
 
@@ -48,6 +48,8 @@ pub struct NodeStatus {
     pub evidence_count: u32,
     pub connected_node_ids: Vec<NodeId>,
     pub version: String,
+    /// The highest format version that the node can run.
+    pub max_format_version: FormatVersion,
     /// Why the node is not ready, or `None` if it is. Other nodes can overrule a claim to be ready.
     pub cause: Option<String>,
     /// In words: whether appends commit, how many more failures they survive, and the runbook.
@@ -217,12 +219,11 @@ impl Node {
         };
         let convert_node_ids =
             |ids: &[u32]| ids.iter().copied().map(convert_node_id).collect::<Result<_, _>>();
-        let (version, cause) = match status.version.as_str() {
-            "" => ("0.1.0", "version 0.1.0 does not report whether it is ready"),
-            version => (version, status.cause.as_str()),
-        };
         Ok(NodeStatus {
             state: status.state(),
+            max_format_version: FormatVersion(
+                status.max_format_version.clamp(1, u8::MAX.into()) as u8
+            ),
             epoch: Epoch(status.epoch),
             view: View(status.view),
             leader_id: convert_node_id(status.leader_id)?,
@@ -230,10 +231,10 @@ impl Node {
             uncommitted_entry_count: status.uncommitted_entry_count,
             evidence_count: status.evidence_count,
             connected_node_ids: convert_node_ids(&status.connected_node_ids)?,
-            version: version.to_owned(),
-            cause: (!status.is_ready).then(|| cause.to_owned()),
+            version: status.version,
+            cause: (!status.is_ready).then_some(status.cause),
             tolerated_failure_count: status.tolerated_failure_count,
-            complete_node_count: status.complete_node_count.or(status.complete_copy_count),
+            complete_node_count: status.complete_node_count,
             complete_copy_count: status.complete_copy_count,
             is_history_at_risk: status.is_history_at_risk,
             unavailable_node_ids: convert_node_ids(&status.unavailable_node_ids)?,

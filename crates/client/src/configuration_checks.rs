@@ -89,6 +89,7 @@ async fn fetch_statuses(
         let status = ReportedStatus {
             has_rejoined: matches!(status.state, NodeState::Active | NodeState::Standby),
             committed_size: status.committed_size,
+            max_format_version: status.max_format_version,
             unavailable_ids: status.unavailable_node_ids,
         };
         Some((report.node_id, status))

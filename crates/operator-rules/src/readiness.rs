@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use nuvale_types::{Committee, Configuration, NodeId, NodeIdentity};
+use nuvale_types::{Committee, Configuration, FormatVersion, NodeId, NodeIdentity};
 
 /// What a node says about itself in the epoch that the change ends.
 #[derive(Clone, Debug)]
@@ -10,6 +10,7 @@ pub struct ReportedStatus {
     /// Whether it is active or a standby node. Neither has lost state (R2).
     pub has_rejoined: bool,
     pub committed_size: u64,
+    pub max_format_version: FormatVersion,
     /// The nodes that it does not reach or that report a fault, itself included.
     pub unavailable_ids: Vec<NodeId>,
 }
@@ -36,6 +37,11 @@ pub enum ReadinessError {
          {unready_ids:?} are unavailable, behind or disconnected, or get new keys or addresses"
     )]
     NoQuorum { quorum: usize, ready_count: usize, unready_ids: Vec<u16> },
+    #[error(
+        "nodes {node_ids:?} do not report support for format version {version}; upgrade and start \
+         them, or remove them"
+    )]
+    UnsupportedVersion { version: FormatVersion, node_ids: Vec<u16> },
 }
 
 /// The part of [`check_readiness`] that no status can change.
@@ -66,6 +72,7 @@ pub fn check_readiness(
     statuses: &ReportedStatuses,
     reference_size: u64,
 ) -> Result<(), ReadinessError> {
+    check_format_version(current, next, statuses)?;
     let is_promoted = |node_id| current.get_voter(node_id).is_err();
     let mut available_ids = BTreeSet::new();
     for node in &next.nodes {
@@ -86,6 +93,25 @@ pub fn check_readiness(
         Some(node_id) => Err(ReadinessError::Disconnected(node_id)),
         None => check_quorum(next, &connected_ids),
     }
+}
+
+/// C11: an activation is final, so it needs the support of every node that runs in both epochs.
+fn check_format_version(
+    current: &Committee,
+    next: &Configuration,
+    statuses: &ReportedStatuses,
+) -> Result<(), ReadinessError> {
+    let version = next.format_version;
+    let lacks_support = |node_id: &NodeId| {
+        current.find_node(*node_id).is_some()
+            && statuses.get(node_id).is_none_or(|status| status.max_format_version < version)
+    };
+    let node_ids = next.iter_all_nodes().map(|node| node.id).filter(lacks_support);
+    let node_ids = Vec::from_iter(node_ids.map(|node_id| node_id.0));
+    if version == current.format_version() || node_ids.is_empty() {
+        return Ok(());
+    }
+    Err(ReadinessError::UnsupportedVersion { version, node_ids })
 }
 
 fn check_node(

@@ -1,5 +1,5 @@
 use nuvale_types::fixtures::build_configuration;
-use nuvale_types::{Committee, Configuration, Digest, NodeId};
+use nuvale_types::{Committee, Configuration, Digest, FormatVersion, NodeId};
 
 use super::ReadinessError::*;
 use super::*;
@@ -25,6 +25,7 @@ fn check_replacement(
         let mut status = ReportedStatus {
             has_rejoined: true,
             committed_size: SIZE,
+            max_format_version: FormatVersion::LATEST,
             unavailable_ids: Vec::new(),
         };
         if node_ids.contains(&node_id.0) {
@@ -34,6 +35,36 @@ fn check_replacement(
     };
     let statuses = (0..10).map(NodeId).map(build_status).collect();
     check_readiness(&current, &next, &statuses, find_reference_size(&current, &statuses).unwrap())
+}
+
+#[test]
+fn an_activation_needs_the_support_of_every_remaining_node() {
+    let mut next = build_configuration(8, 1);
+    (next.max_faulty, next.standby_nodes) = (1, next.nodes.split_off(6));
+    let mut current = Configuration { format_version: FormatVersion::V1, ..next.clone() };
+    // The change removes node 5, and adds node 7.
+    next.nodes.pop();
+    current.standby_nodes.pop();
+    let current = Committee::from_genesis(current).unwrap();
+    let check_versions = |next: &Configuration, versions: [u8; 7]| {
+        let build_status = |(id, version)| {
+            let status = ReportedStatus {
+                has_rejoined: true,
+                committed_size: SIZE,
+                max_format_version: FormatVersion(version),
+                unavailable_ids: Vec::new(),
+            };
+            (version > 0).then_some((NodeId(id), status))
+        };
+        let statuses = (0..).zip(versions).filter_map(build_status).collect();
+        check_readiness(&current, next, &statuses, SIZE)
+    };
+    // A version of 0 stands for no answer.
+    assert_eq!(check_versions(&next, [2, 2, 2, 2, 3, 0, 2]), Ok(()));
+    let expected = UnsupportedVersion { version: next.format_version, node_ids: vec![0, 4, 6] };
+    assert_eq!(check_versions(&next, [1, 2, 2, 2, 0, 1, 1]), Err(expected));
+    next.format_version = FormatVersion::V1;
+    assert_eq!(check_versions(&next, [1, 2, 2, 2, 0, 1, 1]), Ok(()));
 }
 
 #[test]

@@ -9,7 +9,9 @@ use nuvale_operator_rules::{
     HistoryChallenge, ReportedStatus, ReportedStatuses, check_readiness, find_reference_size,
 };
 use nuvale_types::fixtures::sign_configuration_record;
-use nuvale_types::{Configuration, ConfigurationRecord, Digest, NodeId, NodeIdentity};
+use nuvale_types::{
+    Configuration, ConfigurationRecord, Digest, FormatVersion, NodeId, NodeIdentity,
+};
 
 use crate::host::{Environment, Event, Host};
 use crate::identity::Identity;
@@ -120,6 +122,7 @@ impl Simulation {
             let status = ReportedStatus {
                 has_rejoined: matches!(status.state, NodeState::Active | NodeState::Standby),
                 committed_size: status.committed_size,
+                max_format_version: FormatVersion::LATEST,
                 unavailable_ids: blocked.map(|(_, peer)| peer.identity.node_id()).collect(),
             };
             Some((host.identity.node_id(), status))

@@ -1,4 +1,4 @@
-//! The version of an epoch's signed formats and rules (C10).
+//! The version of an epoch's signed formats and rules (C11).
 
 use std::fmt;
 
@@ -37,6 +37,12 @@ impl FormatVersion {
 
     pub fn is_supported(self) -> bool {
         (Self::V1..=Self::LATEST).contains(&self)
+    }
+}
+
+impl Default for FormatVersion {
+    fn default() -> Self {
+        Self::V1
     }
 }
 

@@ -7,7 +7,7 @@ use anyhow::{anyhow, ensure};
 use futures::future::join_all;
 use nuvale_client::{Client, NodeReport, NodeState, NodeStatus};
 use nuvale_health::{add_avoidable_losses, add_broken_links, amend_summary, is_no_action_summary};
-use nuvale_types::{Epoch, NodeId, View};
+use nuvale_types::{Committee, Epoch, FormatVersion, NodeId, View};
 use serde::Serialize;
 
 use crate::exit::UnavailableError;
@@ -40,6 +40,8 @@ struct ClusterSummary {
     leader_id: Option<NodeId>,
     view: Option<View>,
     epoch: Option<Epoch>,
+    /// Of the newest epoch whose proof the client has verified.
+    format_version: FormatVersion,
     committed_size: Option<u64>,
     summary: Option<String>,
     tolerated_failure_count: Option<u32>,
@@ -58,6 +60,7 @@ struct NodeSummary {
     uncommitted_entry_count: Option<u64>,
     evidence_count: Option<u32>,
     version: Option<String>,
+    max_format_version: Option<FormatVersion>,
     is_ready: bool,
     /// Set with `--verify`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -82,8 +85,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         verified_ids = Some(verify_copies(&client, &reports).await);
         reports = fetch_reports().await;
     }
-    let max_faulty = client.cluster().get_committee().quorums().max_faulty;
-    let mut summary = summarize_cluster(&reports, max_faulty);
+    let mut summary = summarize_cluster(&reports, &client.cluster().get_committee());
     for node in &mut summary.nodes {
         node.is_copy_verified = verified_ids.as_ref().map(|ids| ids.contains(&node.node_id));
     }
@@ -125,7 +127,8 @@ async fn verify_copies(client: &Client, reports: &[NodeReport]) -> Vec<NodeId> {
     node_ids
 }
 
-fn summarize_cluster(reports: &[NodeReport], max_faulty: usize) -> ClusterSummary {
+fn summarize_cluster(reports: &[NodeReport], committee: &Committee) -> ClusterSummary {
+    let max_faulty = committee.quorums().max_faulty;
     let nodes: Vec<_> = reports.iter().map(summarize_node).collect();
     let newest = find_confirmed_status(reports, max_faulty);
     let statuses = sort_statuses(reports);
@@ -139,6 +142,7 @@ fn summarize_cluster(reports: &[NodeReport], max_faulty: usize) -> ClusterSummar
         leader_id: newest.map(|status| status.leader_id),
         view: newest.map(|status| status.view),
         epoch: newest.map(|status| status.epoch),
+        format_version: committee.format_version(),
         committed_size: find_confirmed_value(
             nodes.iter().filter_map(|node| node.committed_size).collect(),
             max_faulty,
@@ -243,6 +247,7 @@ fn summarize_node(report: &NodeReport) -> NodeSummary {
         uncommitted_entry_count: started.map(|status| status.uncommitted_entry_count),
         evidence_count: started.map(|status| status.evidence_count),
         version: status.map(|status| status.version.clone()),
+        max_format_version: status.map(|status| status.max_format_version),
         is_ready: cause.is_none(),
         is_copy_verified: None,
         cause,
@@ -260,23 +265,28 @@ impl fmt::Display for ClusterSummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
-            "leader {}, view {}, epoch {}, {} entries committed",
+            "leader {}, view {}, epoch {}, {} entries committed, format version {}",
             format_cell(self.leader_id),
             format_cell(self.view),
             format_cell(self.epoch),
             format_cell(self.committed_size),
+            self.format_version,
         )?;
-        write!(formatter, "node  state           view      committed  evidence  version  ready")?;
+        write!(
+            formatter,
+            "node  state           view      committed  evidence  version  formats  ready"
+        )?;
         for node in &self.nodes {
             write!(
                 formatter,
-                "\n{:>4}  {:<11} {:>8} {:>14} {:>9}  {:<7}  {}",
+                "\n{:>4}  {:<11} {:>8} {:>14} {:>9}  {:<7}  {:<7}  {}",
                 node.node_id,
                 node.state,
                 format_cell(node.view),
                 format_cell(node.committed_size),
                 format_cell(node.evidence_count),
                 format_cell(node.version.as_ref()),
+                format_cell(node.max_format_version.map(|version| format!("1-{version}"))),
                 if node.is_ready {
                     "yes".to_owned()
                 } else {
@@ -296,6 +306,7 @@ impl fmt::Display for ClusterSummary {
 #[cfg(test)]
 mod tests {
     use nuvale_client::NodeError;
+    use nuvale_types::fixtures::build_committee;
 
     use super::*;
 
@@ -318,7 +329,7 @@ mod tests {
             let leader_id = NodeId(3);
             reports[3].status =
                 Ok(NodeStatus { epoch, view, leader_id, committed_size: 99, ..Default::default() });
-            let text = summarize_cluster(&reports, 1).to_string();
+            let text = summarize_cluster(&reports, &build_committee(4, 1)).to_string();
             assert!(text.starts_with("leader 0, view 1, epoch 0, 5 entries"), "{text}");
         }
     }
@@ -333,7 +344,7 @@ mod tests {
                 let summary = if index == faulty_index { false_summary } else { expected };
                 report.status.as_mut().unwrap().summary = summary.to_owned();
             }
-            let summary = summarize_cluster(&reports, 1).summary.unwrap();
+            let summary = summarize_cluster(&reports, &build_committee(4, 1)).summary.unwrap();
             assert_eq!(summary, expected, "faulty_index is {faulty_index}");
         }
     }
@@ -345,7 +356,7 @@ mod tests {
             for index in (0..4).filter(|index| *index != faulty_index) {
                 reports[index].status.as_mut().unwrap().summary = format!("Runbook: {index}.");
             }
-            let summary = summarize_cluster(&reports, 1).summary.unwrap();
+            let summary = summarize_cluster(&reports, &build_committee(4, 1)).summary.unwrap();
             assert!(summary.starts_with("Runbook"), "faulty_index is {faulty_index}: {summary}");
         }
     }
@@ -354,7 +365,7 @@ mod tests {
     fn a_node_that_only_its_peers_reach_needs_action() {
         let mut reports = build_reports();
         reports[2].status = Err(NodeError::Timeout);
-        let summary = summarize_cluster(&reports, 1).summary.unwrap();
+        let summary = summarize_cluster(&reports, &build_committee(4, 1)).summary.unwrap();
         assert!(summary.contains("cannot reach node 2. Runbook: Node not ready"), "{summary}");
     }
 
@@ -367,7 +378,7 @@ mod tests {
             status.summary =
                 "Appends can commit. Runbook: Node not ready (docs/runbooks.md).".into();
         }
-        let summary = summarize_cluster(&reports, 1).summary.unwrap();
+        let summary = summarize_cluster(&reports, &build_committee(4, 1)).summary.unwrap();
         assert!(summary.contains("but not connected: 0 and 1, 2 and 3. Runbook"), "{summary}");
     }
 }

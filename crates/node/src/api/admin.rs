@@ -8,7 +8,9 @@ use nuvale_execution::check_batch_vote_rules;
 use nuvale_health::VERSION;
 use nuvale_storage::CopyVerifier;
 use nuvale_types::encoding::{decode, encode};
-use nuvale_types::{ClientRole, ControlRecord, Evidence, NodeId, VerifiedBatch, VerifyError};
+use nuvale_types::{
+    ClientRole, ControlRecord, Evidence, FormatVersion, NodeId, VerifiedBatch, VerifyError,
+};
 use tonic::Status;
 
 use super::call::{Call, ServedLedger};
@@ -34,6 +36,7 @@ pub fn build_health_status(node_id: NodeId, health: &SharedHealth) -> proto::Get
         node_id: node_id.0.into(),
         state: proto::NodeState::Recovering.into(),
         version: VERSION.to_owned(),
+        max_format_version: FormatVersion::LATEST.0.into(),
         is_ready: health.cause.is_none(),
         cause: health.cause.as_ref().map(|cause| cause.message.clone()).unwrap_or_default(),
         summary: health.format_summary(),

@@ -33,6 +33,7 @@ pub fn diff_configurations(old: &Configuration, new: &Configuration) -> Vec<Stri
 fn list_values(configuration: &Configuration) -> BTreeMap<Item, String> {
     let Limits { max_entry_bytes, max_streams_per_member } = configuration.limits;
     let settings = [
+        ("format_version", configuration.format_version.to_string()),
         ("quorums", describe_quorums(configuration)),
         ("max_entry_bytes", max_entry_bytes.to_string()),
         ("max_streams_per_member", max_streams_per_member.to_string()),
