@@ -49,7 +49,8 @@ pub enum ControlRecord {
     Configuration(Arc<ConfigurationRecord>),
 }
 
-/// R3: marks the start of a voting or standby node. It takes no ledger position.
+/// R3: marks the start of a voting or standby node. It takes no ledger position. A nonce that names no
+/// view requests a block (B7), or is part of a [`crate::CloseRecord`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RejoinRecord {
     pub node_id: NodeId,
@@ -72,7 +73,7 @@ impl RejoinRecord {
         Domain::Rejoin.encode(&(committee.ledger_id(), committee.epoch(), nonce))
     }
 
-    fn verify(&self, committee: &Committee) -> Result<(), VerifyError> {
+    pub(crate) fn verify(&self, committee: &Committee) -> Result<(), VerifyError> {
         let node = committee.find_node(self.node_id);
         let host_key = &node.ok_or(VerifyError::UnknownNode(self.node_id))?.host_key;
         host_key.verify(&Self::encode_signed_bytes(committee, self.nonce), &self.signature)
@@ -168,11 +169,10 @@ impl Batch {
         committee.check_epoch(self.header.epoch)?;
         VerifyError::check_limit("the batch's length", self.encoded.len(), MAX_BATCH_BYTES)?;
         let records = &self.header.control_records;
-        VerifyError::check_limit(
-            "the control record count",
-            records.len(),
-            MAX_BATCH_CONTROL_RECORDS,
-        )?;
+        if self.find_close_time_ms(committee).is_none() {
+            let limit = MAX_BATCH_CONTROL_RECORDS;
+            VerifyError::check_limit("the control record count", records.len(), limit)?;
+        }
         for record in records {
             match record {
                 ControlRecord::Rejoin(record) => record.verify(committee)?,

@@ -8,6 +8,7 @@ mod batch;
 mod block;
 mod block_time;
 mod certificate;
+mod close;
 mod committee;
 mod configuration;
 mod copy_count;
@@ -39,6 +40,7 @@ pub use batch::{Batch, BatchHeader, ControlRecord, RejoinRecord, VerifiedBatch};
 pub use block::{Block, BlockId, BlockRef, Checkpoint, Header, VoteProof};
 pub use block_time::BlockTime;
 pub use certificate::{Certificate, CommitPath, Justification, NodeSignature, VerifiedCertificate};
+pub use close::CloseRecord;
 pub use committee::Committee;
 pub use configuration::{
     ClientIdentity, ClientRole, CommitRule, Configuration, ConfigurationError, Limits,

@@ -8,7 +8,7 @@ pub const MAX_SUBMISSION_BYTES: usize = 1 << 20;
 pub const MAX_ENTRY_BYTES: usize = 1_000_000;
 /// The longest encoded batch.
 pub const MAX_BATCH_BYTES: usize = 2 << 20;
-/// The most control records in one batch.
+/// The most control records in one batch, unless they form a close record (T1).
 pub const MAX_BATCH_CONTROL_RECORDS: usize = 4;
 /// The most batches in one block.
 pub const MAX_BLOCK_BATCHES: usize = 1024;
