@@ -11,7 +11,6 @@
 //! process loads these, and removes those that it has proved and superseded.
 
 mod recent;
-mod streams;
 #[cfg(test)]
 mod tests;
 
@@ -289,10 +288,7 @@ impl CheckpointFile {
                 self.write_pending_file(*checkpoint, certificate, epochs)?;
             }
             Some(_) => {}
-            None => {
-                self.clear_unused_recent_files()?;
-                self.clear_own_entries()?;
-            }
+            None => self.clear_unused_recent_files()?,
         }
         let (epoch, epoch_proofs) = match stored {
             Some(stored) if stored.epoch > self.stored_epoch => (stored.epoch, stored.epoch_proofs),

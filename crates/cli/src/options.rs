@@ -72,7 +72,7 @@ pub struct ClientOptions {
     /// The key of a member, auditor or operator, such as members/0.key
     #[arg(long, env = "NUVALE_KEY", value_name = "FILE")]
     pub key: PathBuf,
-    /// Use only this node, and retry it until the timeout
+    /// Append to and read from this node, and retry it until the timeout; other nodes confirm unproved answers
     #[arg(long, value_name = "I")]
     pub node: Option<NodeId>,
     #[command(flatten)]

@@ -92,10 +92,6 @@ impl Session {
         let (key, epoch_in_file) = (options.load_key()?, epochs.current().epoch());
         let mut checkpoint_file =
             CheckpointFile::new(&options.get_checkpoint_path(), epochs.ledger_id())?;
-        let own_entries = match checkpoint_file.list_own_entries() {
-            Err(_) if options.node.is_none() => Vec::new(),
-            result => result?,
-        };
         let saved = checkpoint_file.load(&mut epochs)?;
         let (uncertified, saved_epoch) =
             (saved.iter().find(|it| it.certificate.is_none()), epochs.current().epoch());
@@ -112,15 +108,6 @@ impl Session {
         }
         let client = Client::new(cluster, key, client_options);
         record_certificates(&client, &saved)?;
-        let size = client.get_highest_checkpoint().size;
-        for (stream, location) in checkpoint_file.remove_stale_entries(own_entries, size) {
-            client.record_own_entry(stream, location);
-            if options.node.is_some()
-                && let Some(leaf_hash) = checkpoint_file.read_own_leaf_hash(stream, location)
-            {
-                client.record_own_leaf_hash(stream, location, leaf_hash);
-            }
-        }
         // With several checkpoints, the first save must run even if the client has learned nothing.
         let lowest = saved.iter().map(|it| it.checkpoint).min_by_key(|checkpoint| checkpoint.size);
         let saved_state = (lowest.unwrap_or_else(Checkpoint::empty), saved_epoch);
@@ -131,7 +118,6 @@ impl Session {
     /// so that any command that starts after the output includes it (P3).
     pub async fn save_checkpoint(&mut self) -> anyhow::Result<()> {
         let (client, cluster) = (self.client.clone(), self.client.cluster().clone());
-        self.checkpoint_file.remove_own_entries(&client.list_lost_entries());
         if (client.get_highest_checkpoint(), cluster.get_committee().epoch()) == self.saved_state
             && client.list_unlinked_checkpoints() == self.unlinked_checkpoints
         {

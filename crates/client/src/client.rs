@@ -1,28 +1,26 @@
 //! One identity's view of the ledger.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use nuvale_flow::Router;
-use nuvale_types::{Checkpoint, ClientRole, MemberId, NodeId, PublicKey, SigningKey, StreamId};
+use nuvale_types::{Checkpoint, ClientRole, MemberId, NodeId, PublicKey, SigningKey};
 use parking_lot::Mutex;
 
 use crate::checkpoints::Checkpoints;
 use crate::clock::read_time;
 use crate::connection::{ConnectionPool, Rpc};
-use crate::own_entries::KnownEntries;
-use crate::read_confirmation::ConfirmationState;
-use crate::receipt_times::ReachabilityProbe;
+use crate::read::hidden_leaves::ConfirmationState;
+use crate::read::receipt_times::ReachabilityProbe;
 use crate::receive_meter::SilenceTimer;
 use crate::{Cluster, Error, Fork, NodeError};
 
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
-    /// The only node to use for appends and reads. It is retried until the timeout. A sequence number
-    /// from which a caller may resume still comes from a quorum, and other nodes confirm the leaf hashes
-    /// of a page if this node cannot prove within 1 s that they hide no known entry of the member.
+    /// The node that receives appends and supplies data. It is retried until the timeout. Other nodes
+    /// still confirm what has no proof: ends, absences, bare leaf hashes and time ranges.
     pub pinned_node: Option<NodeId>,
     /// The node to use while it is healthy. By default, the member and stream IDs select one.
     pub preferred_node: Option<NodeId>,
@@ -57,8 +55,7 @@ pub(crate) struct ClientState {
     pub public_key: PublicKey,
     pub options: ClientOptions,
     pub connections: ConnectionPool,
-    /// Shared with `unpinned_client`, so P3 holds across the responses of both.
-    pub checkpoints: Arc<Mutex<Checkpoints>>,
+    pub checkpoints: Mutex<Checkpoints>,
     /// Whether a background task is proving the checkpoints consistent.
     pub is_linking: AtomicBool,
     /// Whether too few nodes confirmed the last page of receipts. Block times need as many.
@@ -66,9 +63,7 @@ pub(crate) struct ClientState {
     pub reachability_probe: Mutex<Option<ReachabilityProbe>>,
     pub router: Router,
     pub confirmation: Mutex<ConfirmationState>,
-    pub known_entries: Mutex<BTreeMap<StreamId, KnownEntries>>,
     epoch_search_times: Mutex<BTreeMap<NodeId, Instant>>,
-    unpinned_client: OnceLock<Client>,
 }
 
 /// A client's connection to one node. Each of its methods is a single attempt that verifies the
@@ -88,17 +83,8 @@ pub(crate) struct Node {
 
 impl Client {
     /// Connects to a node when a request first needs it.
-    pub fn new(cluster: Cluster, key: SigningKey, options: ClientOptions) -> Self {
+    pub fn new(cluster: Cluster, key: SigningKey, mut options: ClientOptions) -> Self {
         let checkpoint = options.known_checkpoint.unwrap_or_else(Checkpoint::empty);
-        Self::with_checkpoints(cluster, key, options, Arc::new(Checkpoints::new(checkpoint).into()))
-    }
-
-    fn with_checkpoints(
-        cluster: Cluster,
-        key: SigningKey,
-        mut options: ClientOptions,
-        checkpoints: Arc<Mutex<Checkpoints>>,
-    ) -> Self {
         // Starts the clock on the caller's thread. In Python, no `fork` can interrupt that.
         read_time();
         options.timeout = options.timeout.min(MAX_TIMEOUT);
@@ -113,14 +99,12 @@ impl Client {
             key,
             options,
             connections: ConnectionPool::default(),
-            checkpoints,
+            checkpoints: Mutex::new(Checkpoints::new(checkpoint)),
             is_linking: AtomicBool::new(false),
             is_confirmation_unavailable: AtomicBool::new(false),
             reachability_probe: Mutex::default(),
             confirmation: Mutex::default(),
-            known_entries: Mutex::default(),
             epoch_search_times: Mutex::default(),
-            unpinned_client: OnceLock::new(),
         }))
     }
 
@@ -148,17 +132,6 @@ impl Client {
 
     pub(crate) fn is_pinned(&self) -> bool {
         self.0.options.pinned_node.is_some()
-    }
-
-    /// This client, or if it is pinned, one with the same key and checkpoints that may use every node.
-    pub(crate) fn get_unpinned_client(&self) -> &Client {
-        let preferred_node @ Some(_) = self.0.options.pinned_node else { return self };
-        self.0.unpinned_client.get_or_init(|| {
-            let options =
-                ClientOptions { pinned_node: None, preferred_node, ..self.0.options.clone() };
-            let ClientState { cluster, key, checkpoints, .. } = &*self.0;
-            Client::with_checkpoints(cluster.clone(), key.clone(), options, checkpoints.clone())
-        })
     }
 
     pub(crate) fn check_fork(&self) -> Result<(), Arc<Fork>> {

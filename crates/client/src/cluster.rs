@@ -24,7 +24,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::certificate_cache::CertificateCache;
 use crate::parallel::run_on_new_thread;
-use crate::quorum_rounds::QuorumRounds;
+use crate::read::quorum_rounds::QuorumRounds;
 
 /// How often a cluster in use checks whether its epoch file has changed.
 const EPOCH_FILE_POLL_INTERVAL: Duration = Duration::from_millis(250);

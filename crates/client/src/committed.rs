@@ -8,8 +8,6 @@ use nuvale_flow::{ProvedEntry, SaltSource};
 use nuvale_types::merkle::{PartialTree, prove_inclusion};
 use nuvale_types::{Digest, Entry, Position, Receipt, StreamHead, StreamKey, VerifiedCertificate};
 
-use crate::EntryLocation;
-
 /// What one response proved about a stream. All entries of the response share it.
 pub(crate) struct StreamProof {
     pub stream: StreamKey,
@@ -31,10 +29,6 @@ pub struct CommittedEntry {
 impl CommittedEntry {
     pub fn stream(&self) -> StreamKey {
         self.proof.stream
-    }
-
-    pub fn get_location(&self) -> EntryLocation {
-        EntryLocation { sequence: self.sequence, position: self.position }
     }
 
     /// Commits a checkpoint that includes the entry.

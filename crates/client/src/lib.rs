@@ -34,31 +34,17 @@ mod copy_verification;
 mod documents;
 mod entry_limits;
 mod error;
-mod follower_lag;
 mod line_formatter;
 mod line_reader;
 mod lost_entries;
-mod member_reader;
-mod own_entries;
-mod page_limit;
 mod parallel;
 mod proof_documents;
 mod proofs;
 mod queries;
-mod quorum_rounds;
 mod read;
 mod read_channel;
-mod read_confirmation;
-mod read_lines;
-mod read_stream;
-mod receipt_reader;
-mod receipt_times;
 mod receive_meter;
 mod retry;
-mod short_pages;
-mod stream_head;
-mod time_bound;
-mod times;
 mod writer;
 
 pub use administration::{
@@ -81,23 +67,20 @@ pub use line_formatter::{
     format_receipts_in_parallel, format_self_contained_line,
 };
 pub use line_reader::{LineError, LineReader};
-pub use member_reader::MemberReader;
 pub use nuvale_api::files::FileError;
 pub use nuvale_api::files::read_key_file;
 pub use nuvale_types::{
     self as types, BlockTime, Checkpoint, EpochChain, MemberId, NodeId, Position, Receipt,
     StreamId, StreamKey,
 };
-pub use own_entries::EntryLocation;
 #[doc(hidden)]
 pub use parallel::{has_thread_pool, run_on_new_thread};
 pub use proof_documents::ProofDocument;
 pub use proofs::InclusionProof;
-pub use read::{Leaf, Page, Reader};
-pub use read_lines::{CheckpointLine, format_leaves};
-pub use receipt_reader::ReceiptReader;
-pub use time_bound::TimeBound;
-pub use times::TimeRange;
+pub use read::{
+    CheckpointLine, Leaf, MemberReader, Page, Reader, ReceiptReader, TimeBound, TimeRange,
+    format_leaves,
+};
 pub use writer::{
     AppendChain, Completion, CompletionCallback, PendingAppend, StreamOptions, StreamWriter,
 };

@@ -19,15 +19,15 @@ pub(crate) fn decode_history_gaps(bytes: &[u8]) -> Result<Option<Vec<Range<u64>>
 pub(crate) struct LostEntries {
     pub node_id: NodeId,
     pub count: u64,
-    /// `None` for release 0.5.0, and while other history is missing.
+    /// `None` while other history is missing.
     pub positions: Option<Vec<Range<u64>>>,
 }
 
 impl LostEntries {
     /// Whether the node with `status` has any of them.
     fn is_any_held_by(&self, status: &NodeStatus) -> bool {
-        let Some((positions, mut gaps)) = self.positions.as_ref().zip(status.history_gaps.clone())
-        else {
+        let Some(mut gaps) = status.history_gaps.clone() else { return false };
+        let Some(positions) = &self.positions else {
             let missing_count = status.missing_entry_count.unwrap_or(0);
             return status.has_rejoined()
                 && status.lost_entry_count.saturating_add(missing_count) < self.count;
@@ -156,10 +156,5 @@ mod tests {
         let mut fetching = build_report(1, &[(0, 50)]);
         fetching.status.as_mut().unwrap().missing_entry_count = Some(50);
         assert!(is_refused(fetching));
-        for end in [29, 30] {
-            let mut old_release = build_report(1, &[(10, end)]);
-            old_release.status.as_mut().unwrap().history_gaps = None;
-            assert_eq!(is_refused(old_release), end == 29);
-        }
     }
 }

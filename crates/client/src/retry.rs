@@ -169,7 +169,7 @@ impl Client {
                 Ok((node_id, Err(error))) => {
                     self.inspect_failure(node_id, &error);
                     if matches!(error, NodeError::Connection(_)) && failures.is_empty() {
-                        self.search_for_moved_node(target);
+                        self.search_for_moved_node(target, node_id);
                     }
                     // A node at its limit of connections or slow reads may still answer the other attempt.
                     if !matches!(error, NodeError::Refused(_))
@@ -205,8 +205,8 @@ impl Client {
     }
 
     /// A pinned node cannot announce its own new address or key, so the others are asked.
-    fn search_for_moved_node(&self, target: Target) {
-        if target != Target::Unpinned && self.0.options.pinned_node.is_some() {
+    fn search_for_moved_node(&self, target: Target, node_id: NodeId) {
+        if target != Target::Unpinned && self.0.options.pinned_node == Some(node_id) {
             let client = self.clone();
             tokio::spawn(async move { client.fetch_epochs_from_any_node().await });
         }

@@ -109,32 +109,3 @@ def test_a_gateway_keeps_its_own_file_if_the_checkpoint_file_is_deleted(
             "the checkpoint is synced",
         )
     assert list(tmp_path.glob("*.recent*"))
-
-
-def test_a_pinned_gateway_saves_its_newest_entry(shared_cluster, stream_id, tmp_path):
-    options = ["--checkpoint-file", tmp_path / "checkpoint", "--node", 0]
-    for sequences in [(0, 1), (2, 3)]:
-        gateway = Gateway(shared_cluster, options=options).start_process()
-        for sequence in sequences:
-            assert gateway.put_entry(stream_id, sequence, b"entry").status == 200
-        shared_cluster.stop_process(gateway.name)
-        [path] = tmp_path.glob("*.streams/*")
-        assert path.name.startswith(f"entry-0-{stream_id}-{sequences[-1]}-")
-
-
-def test_a_restarted_pinned_gateway_writes_only_changed_entries(
-    shared_cluster, stream_id, tmp_path
-):
-    options = ["--checkpoint-file", tmp_path / "checkpoint", "--node", 0]
-    gateway = Gateway(shared_cluster, options=options).start_process()
-    assert gateway.put_entry(stream_id, 0, b"entry").status == 200
-    assert gateway.put_entry(stream_id, 1, b"entry").status == 200
-    shared_cluster.stop_process(gateway.name)
-    # A listing of the directory for this stream would remove the superseded file.
-    [path] = tmp_path.glob("*.streams/*")
-    superseded = path.with_name(f"entry-0-{stream_id}-0-0")
-    superseded.touch()
-    gateway = Gateway(shared_cluster, options=options).start_process()
-    assert gateway.put_entry(stream_id, 2, b"entry").status == 200
-    shared_cluster.stop_process(gateway.name)
-    assert (path.exists(), superseded.exists()) == (False, True)

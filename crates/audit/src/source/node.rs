@@ -90,8 +90,11 @@ impl NodeSource {
         let clients = build_clients(&Cluster::from_epochs(epochs), auditor_key, &options);
         let client = &clients[0];
         client.get_role().await?;
-        // Unless the client is pinned, this takes the highest certificate of a quorum.
-        let page = client.read_range(Position(0), 0, 0).next_page().await?;
+        // A pinned audit describes one copy. Any other ends at the highest certificate of a quorum.
+        let page = match options.pinned_node {
+            Some(_) => Some(client.read(Position(0), 0, 0).await?),
+            None => client.read_range(Position(0), 0, 0).next_page().await?,
+        };
         let mut target = page.expect("a range has a first page").certificate;
         if target.checkpoint().size < min_size {
             match client.read(Position(0), 0, min_size).await {

@@ -175,35 +175,3 @@ async fn the_head_of_a_pinned_node_is_not_suggested_for_a_repeat() {
     let outcome = append.with_input("entry").run().await.expect_exit_code(3);
     assert!(!outcome.stderr.contains("--first-sequence"), "{}", outcome.stderr);
 }
-
-#[tokio::test]
-async fn append_saves_its_newest_entry_for_pinned_reads() {
-    let mut cluster = TestCluster::start(4).await;
-    for (member_id, input) in [(0, "first"), (1, "of another member"), (0, "second")] {
-        cluster.append_lines(member_id, input).await;
-    }
-    let read = |timeout| cluster.invoke_as_member(0, &format!("read --node 0 --timeout {timeout}"));
-    assert_eq!(read("60s").read_json().await.len(), 4);
-    let key_file = cluster.get_directory().get_member_key_file(nuvale_types::MemberId(0));
-    let paths = std::fs::read_dir(key_file.parent().unwrap()).unwrap().map(|it| it.unwrap().path());
-    let mut directories = paths.filter(|path| path.extension() == Some("streams".as_ref()));
-    let directory = directories.find(|path| path.join("entry-0-0-1-2").exists()).unwrap();
-    assert_eq!(directory.read_dir().unwrap().count(), 1);
-
-    // The node sends position 1 as a hash, which is now on record as the member's own entry.
-    let false_entry_file = directory.join("entry-0-7-0-1");
-    std::fs::write(&false_entry_file, "").unwrap();
-    assert_eq!(read("60s").read_json().await.len(), 4);
-    assert!(!false_entry_file.exists());
-
-    // The pinned node alone cannot refute it.
-    std::fs::write(&false_entry_file, "").unwrap();
-    let node_ids = cluster.list_nodes();
-    cluster.stop_nodes(&node_ids[1..]).await.unwrap();
-    let read = |timeout| cluster.invoke_as_member(0, &format!("read --node 0 --timeout {timeout}"));
-    read("10s").expect_error(3, "hides this member's entry at 1").await;
-    std::fs::remove_file(key_file.with_added_extension("checkpoint")).unwrap();
-    for _ in 0..2 {
-        assert_eq!(read("60s").read_json().await.len(), 4);
-    }
-}

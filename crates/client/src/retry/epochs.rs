@@ -79,7 +79,7 @@ impl Client {
         }
     }
 
-    /// Fetches epochs until `is_sufficient` holds, or until a quorum or the pinned node has no newer one.
+    /// Fetches epochs until `is_sufficient` holds, or until a quorum has no newer one.
     pub async fn fetch_epochs_until(&self, is_sufficient: impl Fn() -> bool) -> Result<(), Error> {
         if is_sufficient() {
             return Ok(());

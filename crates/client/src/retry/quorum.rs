@@ -17,9 +17,25 @@ const RECONNECT_DELAY: Duration = Duration::from_secs(2);
 const TRANSFER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Client {
-    /// Returns at the first answer that `is_conclusive` accepts, or when `quorum` voting nodes of the
-    /// newest epoch that any answer reveals, or the pinned node, have answered.
+    /// For a request about the state of single nodes: like [`Client::collect_quorum_answers`], except that
+    /// a pinned client asks only its node.
     pub(crate) async fn ask_quorum<T, Attempt: Future<Output = Result<T, NodeError>>>(
+        &self,
+        attempt: impl Fn(Node) -> Attempt,
+        is_conclusive: impl Fn(&T) -> bool,
+    ) -> Result<Vec<T>, Error> {
+        match self.is_pinned() {
+            true => Ok(vec![self.retry(attempt).await?]),
+            false => self.collect_quorum_answers(attempt, is_conclusive).await,
+        }
+    }
+
+    /// Returns at the first answer that `is_conclusive` accepts, or when `quorum` voting nodes of the
+    /// newest epoch that any answer reveals have answered.
+    pub(crate) async fn collect_quorum_answers<
+        T,
+        Attempt: Future<Output = Result<T, NodeError>>,
+    >(
         &self,
         attempt: impl Fn(Node) -> Attempt,
         is_conclusive: impl Fn(&T) -> bool,
@@ -32,11 +48,11 @@ impl Client {
         };
         tokio::select! {
             result = self.ask_node_then_quorum(&attempt, &attempt, is_conclusive) => result,
-            never = search_epochs, if !self.is_pinned() => never,
+            never = search_epochs => never,
         }
     }
 
-    /// Like [`Client::ask_quorum`] for a read. Unless the client is pinned or an answer is conclusive,
+    /// Like [`Client::collect_quorum_answers`] for a read. Unless an answer is conclusive,
     /// one of the answers includes every entry that any client had a receipt for before this call.
     ///
     /// Committed prefixes alone do not ensure that: during a leader change, the nodes that hold the
@@ -81,7 +97,7 @@ impl Client {
         Later: Future<Output = Result<T, NodeError>>,
     {
         let first_answer = self.retry(first_attempt).await?;
-        if is_conclusive(&first_answer) || self.is_pinned() {
+        if is_conclusive(&first_answer) {
             return Ok(vec![first_answer]);
         }
         loop {

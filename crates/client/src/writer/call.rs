@@ -11,9 +11,9 @@ use nuvale_types::{Checkpoint, NodeId, Position, StreamKey, VerifiedCertificate}
 
 use super::event_loop::TaskHandle;
 use super::transport::Transport;
+use crate::NodeError;
 use crate::client::Node;
 use crate::committed::StreamProof;
-use crate::{EntryLocation, NodeError};
 
 /// A node that leaves more than this unanswered loses the call.
 const MAX_UNANSWERED_SUBMISSIONS: usize = 4096;
@@ -114,14 +114,6 @@ impl Call {
             certificate.checkpoint(),
         )?;
         self.node.client.record_extension(self.checkpoint, &certificate)?;
-        if let Some((Transmission { submission, .. }, first_position)) = appended.last() {
-            let offset = submission.entry_count() - 1;
-            let (sequence, position) =
-                (submission.first_sequence() + offset, Position(first_position.0 + offset));
-            let (location, leaf_hash) =
-                (EntryLocation { sequence, position }, submission.get_next_head().last_leaf_hash);
-            self.node.client.record_verified_entry(self.stream, location, leaf_hash);
-        }
         (self.frontier, self.checkpoint) = (tree.frontier().clone(), certificate.checkpoint());
         let proof = Arc::new(StreamProof { stream: self.stream, tree, certificate });
         answers.appended = (appended.into_iter())

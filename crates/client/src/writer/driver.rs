@@ -21,9 +21,9 @@ use super::sealer::Signer;
 use crate::client::Node;
 use crate::clock::{convert_to_instant, read_time};
 use crate::committed::StreamProof;
-use crate::page_limit::PageByteLimit;
-use crate::read_stream::{CertificateChoice, get_requested_count};
-use crate::short_pages::is_short_page;
+use crate::read::page_limit::PageByteLimit;
+use crate::read::short_pages::is_short_page;
+use crate::read::stream::{CertificateChoice, get_requested_count};
 use crate::{AppendError, Client, Completion, Error, NodeError, Rejection, StreamOptions};
 
 /// How often a busy writer looks for a fork that another task has found.

@@ -83,7 +83,7 @@ impl Client {
         }
         let stream = StreamKey { member_id: self.get_member_id().await?, stream_id };
         let head = self.find_head(stream, None).await?;
-        match self.confirm_pinned_head(stream).await {
+        match self.confirm_head_briefly(stream).await {
             Ok(confirmed_head) => self.start_writer(stream, confirmed_head, true, options).await,
             Err(fork @ Error::Fork(_)) => Err(fork),
             Err(_) => self.start_writer(stream, head, false, options).await,

@@ -178,14 +178,6 @@ async fn print_outcomes(
         // The entries are committed, so their receipts are printed even if saving fails.
         let sizes = entries.iter().map(|entry| entry.certificate().checkpoint().size);
         let saved = session.save_checkpoint_covering(sizes.max().unwrap_or(0)).await;
-        let saved = saved.and_then(|()| match entries.last() {
-            Some(last) => session.checkpoint_file.save_own_entry(
-                last.stream(),
-                last.get_location(),
-                last.leaf_hash,
-            ),
-            None => Ok(()),
-        });
         let printed = print_receipts(&entries, CommittedEntry::build_receipt);
         progress.inc(entries.len() as u64);
         printed.and(saved).unwrap_or_else(|error| tally.record_output_error(error));

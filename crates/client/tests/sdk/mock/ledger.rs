@@ -19,7 +19,7 @@ pub struct MockLedger {
     pub chain: ChainBuilder,
     pub tree: PartialTree,
     pub page_length: usize,
-    /// By default, a page ignores `max_payload_bytes`, as before version 0.7.0.
+    /// Whether `max_payload_bytes` limits a range too, and not only a last entry.
     pub limits_payload_bytes: bool,
     leaves: Vec<Content>,
     /// Of each submission, with the size that it commits.
@@ -160,6 +160,15 @@ impl MockLedger {
             let size = request.freshness.unwrap().min_size;
             let length = Some(entries.partition_point(|(position, _)| *position < size) as u64);
             return proto::ReadStreamResponse { length, ..Default::default() };
+        }
+        if let (None, Some((_, last))) = (request.from_sequence, entries.last())
+            && request.max_payload_bytes.is_some_and(|limit| last.payload.len() as u64 > limit)
+        {
+            let leaf_hash =
+                nuvale_types::Entry::try_from((*last).clone()).unwrap().compute_leaf_hash();
+            let last_leaf_hash = encode_hashes(&[leaf_hash]);
+            let head = Some(proto::StreamHead { next_sequence: last.sequence + 1, last_leaf_hash });
+            return proto::ReadStreamResponse { head, ..Default::default() };
         }
         let from =
             request.from_sequence.map_or(entries.len().saturating_sub(1), |from| from as usize);

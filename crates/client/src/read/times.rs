@@ -179,14 +179,11 @@ impl Client {
         self.ask_until_agreement(ask_node).await
     }
 
-    /// Returns the first answer that `max_faulty + 1` voting nodes, or the pinned node, have given.
+    /// Returns the first answer that `max_faulty + 1` voting nodes have given.
     async fn ask_until_agreement<T: PartialEq, Attempt: Future<Output = Result<T, NodeError>>>(
         &self,
         attempt: impl Fn(Node) -> Attempt,
     ) -> Result<T, Error> {
-        if self.0.options.pinned_node.is_some() {
-            return self.retry(attempt).await;
-        }
         loop {
             let epoch = self.cluster().get_committee().epoch();
             let has_epoch_ended = || self.cluster().get_committee().epoch() > epoch;

@@ -15,10 +15,10 @@ use nuvale_types::{
 };
 use tokio::task::JoinSet;
 
+use super::page_limit::PageCountLimit;
+use super::short_pages::is_short_page;
 use crate::client::Node;
 use crate::clock::read_time;
-use crate::page_limit::PageCountLimit;
-use crate::short_pages::is_short_page;
 use crate::{Client, Error, NodeError, TimeRange, TrustedCheckpoint};
 
 /// How often a follower searches again while the ledger has no entry in its time range.
@@ -60,7 +60,7 @@ impl Client {
 
     /// Makes a later read with `min_size` reach `end`, or else every entry that is acknowledged by now.
     async fn raise_checkpoint(&self, end: u64, min_size: u64) -> Result<(), Error> {
-        if end > self.get_highest_checkpoint().size.max(min_size) && !self.is_pinned() {
+        if end > self.get_highest_checkpoint().size.max(min_size) {
             Box::pin(self.fetch_highest_certificate(end)).await?;
         }
         Ok(())
@@ -79,12 +79,17 @@ impl Client {
         let read =
             |node: Node| async move { Ok((node.id, node.read(from, count, min_size).await?)) };
         let (origin, page) = self.retry_with_wait(wait, read).await?;
-        if is_long_poll && !self.is_pinned() {
+        if is_long_poll {
             self.start_lag_check(origin);
         }
-        match self.is_pinned() {
-            true => Box::pin(self.check_pinned_page(origin, page)).await,
-            false => self.confirm_page(origin, page).await,
+        self.confirm_page(origin, page).await
+    }
+
+    /// C7: the position below which entries with this client's member ID are a former member's.
+    pub(crate) fn get_visible_start(&self) -> Position {
+        match self.find_role() {
+            Some(ClientRole::Member(id)) => self.cluster().get_epochs().get_member_start(id),
+            _ => Position(0),
         }
     }
 
@@ -114,7 +119,10 @@ impl Client {
     async fn wait_for_size(&self, min_size: u64) -> Result<u64, Error> {
         loop {
             let page = match self.read_page(Position(0), 0, min_size).await {
-                Err(Error::Timeout { .. }) => self.read_page(Position(0), 0, 0).await?,
+                Err(Error::Timeout { node_id, .. }) => {
+                    self.start_lag_check(node_id);
+                    self.read_page(Position(0), 0, 0).await?
+                }
                 result => result?,
             };
             if page.certificate.checkpoint().size >= min_size {
@@ -132,7 +140,10 @@ impl Client {
     ) -> Result<Page, Error> {
         loop {
             let page = match self.read_page(from, count, min_size.max(from.next().0)).await {
-                Err(Error::Timeout { .. }) => self.read_page(from, count, min_size).await?,
+                Err(Error::Timeout { node_id, .. }) => {
+                    self.start_lag_check(node_id);
+                    self.read_page(from, count, min_size).await?
+                }
                 result => result?,
             };
             if !page.leaves.is_empty() {
@@ -280,13 +291,6 @@ impl Reader {
                     client
                         .raise_checkpoint(if count > 0 { end } else { u64::MAX }, min_size)
                         .await?;
-                }
-                // A shortened page may be proved against the highest checkpoint, which no quorum has raised.
-                if client.is_pinned()
-                    && from.0 + count < end
-                    && client.get_highest_checkpoint().size < end
-                {
-                    client.read_page(from, 0, min_size).await?;
                 }
                 client.read_page(from, count, min_size).await
             };

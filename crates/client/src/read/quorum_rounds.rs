@@ -35,9 +35,6 @@ pub(crate) enum QuorumAccess<'cluster> {
 
 impl Client {
     pub(crate) async fn acquire_quorum_access(&self) -> Result<QuorumAccess<'_>, Error> {
-        if self.is_pinned() {
-            return Ok(QuorumAccess::Direct(None));
-        }
         let rounds = self.cluster().get_quorum_rounds();
         // A round that started before this call may lack an entry that was acknowledged since.
         let min_index = rounds.started_count.load(Ordering::SeqCst);

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use futures::{StreamExt, TryStreamExt, stream};
 use nuvale_types::{Entry, MemberId, Position};
 
-use crate::read_stream::CertificateChoice;
+use super::stream::CertificateChoice;
 use crate::{Client, Error, ReceiptReader, TimeRange};
 
 /// The streams share this many buffered entries...

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use nuvale_types::NodeId;
 use nuvale_types::limits::MAX_READ_LEAVES;
 
+use super::stream::CertificateChoice;
 use crate::clock::read_time;
-use crate::read_stream::CertificateChoice;
 use crate::{Client, CommittedEntry};
 
 /// A quarter of a node's limit, which also counts the other fields of an entry.

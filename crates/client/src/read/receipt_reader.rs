@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use nuvale_flow::get_queue_cost;
 use nuvale_types::{MemberId, Receipt, StreamKey};
 
-use crate::page_limit::PageCountLimit;
-use crate::read_stream::CertificateChoice;
+use super::page_limit::PageCountLimit;
+use super::stream::CertificateChoice;
 use crate::{Client, CommittedEntry, Error, TimeRange};
 
 /// A search of a stream that takes this long may be waiting for an unreachable archive.
@@ -181,8 +181,7 @@ impl ReceiptReader {
         let length = match self.await_search_or_count(search, position).await {
             // C7: the search has probed an entry of the former member.
             Err(Error::Refused { .. }) if visible_start > 0 => {
-                let client = self.client.get_unpinned_client();
-                Box::pin(client.count_stream_entries(self.stream, position)).await?
+                Box::pin(self.client.count_stream_entries(self.stream, position)).await?
             }
             result => result?,
         };

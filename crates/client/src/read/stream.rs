@@ -99,18 +99,18 @@ impl Client {
     }
 
     /// Lists the streams of a member in ascending order. The list has no proof, so it holds the IDs
-    /// that the pinned node, or more than `max_faulty` nodes of a quorum, report.
+    /// that more than `max_faulty` nodes of a quorum report.
     pub async fn list_streams(&self, member_id: MemberId) -> Result<Vec<StreamId>, Error> {
         self.check_member(member_id).await?;
         // Each honest node then waits until it has every acknowledged entry.
         Box::pin(self.fetch_highest_certificate(u64::MAX)).await?;
-        let lists = self.ask_quorum(|node| node.list_streams(member_id), |_| false).await?;
+        let lists =
+            self.collect_quorum_answers(|node| node.list_streams(member_id), |_| false).await?;
         let max_faulty = self.cluster().get_committee().quorums().max_faulty;
-        let required_count = lists.len().min(max_faulty + 1);
         let mut stream_ids: Vec<_> = lists.into_iter().flatten().collect();
         stream_ids.sort_unstable();
         let reports = stream_ids.chunk_by(PartialEq::eq);
-        Ok(reports.filter(|equal| equal.len() >= required_count).map(|equal| equal[0]).collect())
+        Ok(reports.filter(|equal| equal.len() > max_faulty).map(|equal| equal[0]).collect())
     }
 
     /// A mistyped `member_id` would otherwise look like a member without entries.
@@ -133,20 +133,10 @@ impl Node {
         mut self,
         member_id: MemberId,
     ) -> Result<BTreeSet<StreamId>, NodeError> {
-        let own_entries = self.client.list_own_entries();
         let freshness = Some(self.build_freshness(&self.client.get_trusted_checkpoint(), 0));
         let request = proto::ListStreamsRequest { freshness, member_id: member_id.0 };
         let stream_ids = self.send_list_streams(request).await?.stream_ids;
-        let stream_ids = BTreeSet::from_iter(stream_ids.into_iter().map(StreamId));
-        for (stream @ StreamKey { member_id: owner_id, stream_id }, _) in own_entries {
-            if owner_id == member_id && !stream_ids.contains(&stream_id) {
-                self.client.discard_lost_entries(stream).await;
-                if self.client.get_known_length(stream) > 0 {
-                    return Err(NodeError::from_violation(format!("it omits stream {stream_id}")));
-                }
-            }
-        }
-        Ok(stream_ids)
+        Ok(stream_ids.into_iter().map(StreamId).collect())
     }
 
     /// Every entry of the result is proved. That there are no later ones is not.
@@ -157,26 +147,6 @@ impl Node {
         choice: CertificateChoice,
     ) -> Result<Vec<CommittedEntry>, NodeError> {
         Ok(self.read_stream_page(stream, query, choice, 0).await?.0)
-    }
-
-    /// `known_length` is from before the request whose response has ended `stream` at `length`.
-    async fn check_length(
-        &self,
-        stream: StreamKey,
-        length: u64,
-        mut known_length: u64,
-    ) -> Result<(), NodeError> {
-        if length < known_length {
-            self.client.discard_lost_entries(stream).await;
-            known_length = known_length.min(self.client.get_known_length(stream));
-        }
-        match length < known_length {
-            true => Err(NodeError::from_violation(format!(
-                "it ends stream {} at length {length}, expected at least {known_length}",
-                stream.stream_id
-            ))),
-            false => Ok(()),
-        }
     }
 
     /// With the head that the node claims, if the last entry is not on its disk or exceeds `max_payload_bytes`.
@@ -191,8 +161,6 @@ impl Node {
             StreamQuery::Range { from_sequence, max_count } => (Some(from_sequence), max_count),
             StreamQuery::LastEntry => (None, 1),
         };
-        // In this order, the node must have every known entry.
-        let known_length = self.client.get_known_length(stream);
         let known = self.client.get_trusted_checkpoint();
         let request = proto::ReadStreamRequest {
             freshness: Some(self.build_freshness(&known, min_size)),
@@ -217,7 +185,6 @@ impl Node {
                 // Neither a certificate nor a quorum reveals the current limits.
                 Box::pin(self.clone().fetch_epochs()).await?;
             }
-            self.check_length(stream, head.next_sequence, known_length).await?;
             let last_leaf_hash = decode(&head.last_leaf_hash)?;
             return Ok((
                 vec![],
@@ -246,19 +213,6 @@ impl Node {
                 .all(|[previous, next]| previous.get_next_head().next_sequence == next.sequence);
         if !is_requested_range {
             return Err(NodeError::from_violation(format!("the entries do not match {query:?}")));
-        }
-        match (from_sequence, entries.last()) {
-            (None, last) => {
-                let length = last.map_or(0, |it| it.get_next_head().next_sequence);
-                self.check_length(stream, length, known_length).await?
-            }
-            (Some(from_sequence), None) if max_count > 0 => {
-                self.check_length(stream, from_sequence, known_length).await?
-            }
-            _ => {}
-        }
-        if let Some(last) = entries.last() {
-            self.client.record_verified_entry(stream, last.get_location(), last.leaf_hash);
         }
         Ok((entries, None))
     }

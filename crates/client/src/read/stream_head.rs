@@ -10,13 +10,13 @@ use std::time::Duration;
 use nuvale_flow::StreamQuery;
 use nuvale_types::{StreamHead, StreamKey};
 
+use super::quorum_rounds::QuorumAccess;
+use super::stream::CertificateChoice;
 use crate::client::Node;
-use crate::quorum_rounds::QuorumAccess;
-use crate::read_stream::CertificateChoice;
 use crate::{Client, Error, NodeError};
 
-/// How long a pinned client's `open_stream` waits for a quorum. Its appends do not need the answer.
-const PINNED_QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long an append waits for a quorum whose answer it does not need.
+const OPTIONAL_QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest last entry that several nodes send for one request.
 const MAX_COPIED_PAYLOAD_BYTES: usize = 4 << 10;
 
@@ -29,64 +29,68 @@ struct HeadAnswer {
 impl Client {
     /// The highest length of the stream, among a quorum of nodes, that an entry proves or that more
     /// than `max_faulty` of them report. It includes every entry that was acknowledged before the call.
-    ///
-    /// A pinned client asks a quorum too, because a resume from a stale number loses an entry.
     pub async fn get_next_sequence(&self, stream: StreamKey) -> Result<u64, Error> {
         self.check_fork()?;
-        let client = self.get_unpinned_client();
-        let next_sequence = client.find_stream_length(stream).await?;
-        client.link_supplied_checkpoint().await?;
+        let next_sequence = self.find_stream_length(stream).await?;
+        self.link_supplied_checkpoint().await?;
         Ok(next_sequence)
     }
 
-    /// Like [`Client::get_next_sequence`], according to the pinned node if there is one.
     pub(crate) async fn find_stream_length(&self, stream: StreamKey) -> Result<u64, Error> {
         self.check_member(stream.member_id).await?;
         Ok(self.confirm_head(stream).await?.next_sequence)
     }
 
     /// A length that the stream has reached. It needs no quorum if one node proves it. That node
-    /// may be behind, so an unpinned client also waits up to `PINNED_QUORUM_TIMEOUT` for a quorum.
+    /// may be behind, so the client also waits up to `OPTIONAL_QUORUM_TIMEOUT` for a quorum.
     pub(crate) async fn find_min_stream_length(&self, stream: StreamKey) -> Result<u64, Error> {
-        let answer =
-            self.retry_for_stream(stream.stream_id, |node| node.read_head(stream, 0)).await?;
-        let head = if answer.is_proved { answer.head } else { self.confirm_head(stream).await? };
-        if !answer.is_proved || self.0.options.pinned_node.is_some() {
-            return Ok(head.next_sequence);
-        }
-        match self.confirm_pinned_head(stream).await {
+        let Some(head) = self.fetch_append_head(stream).await? else {
+            return Ok(self.confirm_head(stream).await?.next_sequence);
+        };
+        match self.confirm_head_briefly(stream).await {
             Err(Error::UnconfirmedFirstSequence) => Ok(head.next_sequence),
             result => Ok(result?.next_sequence.max(head.next_sequence)),
         }
     }
 
-    /// The head according to a quorum, for a pinned client that may be unable to reach other nodes.
-    pub(crate) async fn confirm_pinned_head(&self, stream: StreamKey) -> Result<StreamHead, Error> {
-        let request = Box::pin(self.get_unpinned_client().confirm_head(stream));
-        let result =
-            tokio::time::timeout(PINNED_QUORUM_TIMEOUT.min(self.0.options.timeout), request);
-        match result.await {
+    /// The head according to a quorum, if one answers within `OPTIONAL_QUORUM_TIMEOUT`.
+    pub(crate) async fn confirm_head_briefly(
+        &self,
+        stream: StreamKey,
+    ) -> Result<StreamHead, Error> {
+        let timeout = OPTIONAL_QUORUM_TIMEOUT.min(self.0.options.timeout);
+        match tokio::time::timeout(timeout, Box::pin(self.confirm_head(stream))).await {
             Ok(result @ (Ok(_) | Err(Error::Fork(_)))) => result,
             _ => Err(Error::UnconfirmedFirstSequence),
         }
     }
 
-    /// The head before `first_sequence`, or else one that includes every acknowledged entry. A caller
-    /// that resumes from a stale head would get an earlier entry's receipt for an equal payload.
+    /// The head that the writer's node proves, or that the pinned node claims. Nodes refuse a submission
+    /// on a stale or false head, so a writer may sign on it. It is no answer for a caller.
+    async fn fetch_append_head(&self, stream: StreamKey) -> Result<Option<StreamHead>, Error> {
+        let answer =
+            self.retry_for_stream(stream.stream_id, |node| node.read_head(stream, 0)).await?;
+        Ok((answer.is_proved || self.is_pinned()).then_some(answer.head))
+    }
+
+    /// The head before `first_sequence`. Without one, the pinned node's head, or else one that includes every
+    /// acknowledged entry: a caller that resumes from a stale head gets an earlier entry's receipt for an
+    /// equal payload.
     pub(crate) async fn find_head(
         &self,
         stream: StreamKey,
         first_sequence: Option<u64>,
     ) -> Result<StreamHead, Error> {
-        let first_sequence = match first_sequence {
-            None => return self.confirm_head(stream).await,
+        let node_head = match first_sequence {
+            None if !self.is_pinned() => None,
             Some(0) => return Ok(StreamHead::EMPTY),
-            Some(sequence) => sequence,
+            _ => self.fetch_append_head(stream).await?,
         };
-        let answer =
-            self.retry_for_stream(stream.stream_id, |node| node.read_head(stream, 0)).await?;
-        let is_usable = answer.is_proved && first_sequence <= answer.head.next_sequence;
-        let head = if is_usable { answer.head } else { self.confirm_head(stream).await? };
+        let head = match node_head.filter(|head| first_sequence <= Some(head.next_sequence)) {
+            Some(head) => head,
+            None => self.confirm_head(stream).await?,
+        };
+        let Some(first_sequence) = first_sequence else { return Ok(head) };
         let next_sequence = head.next_sequence;
         match first_sequence.cmp(&next_sequence) {
             // That number is used, so the first submission is refused whatever hash it names. The
@@ -108,16 +112,9 @@ impl Client {
             }
         };
         let read = |node: Node| node.read_short_head(stream, 0);
-        let answers = match self.read_from_quorum(read, |_| false).await {
-            Err(error) if !self.is_pinned() && self.is_transfer_timeout(&error) => {
-                let head = Box::pin(self.find_head_by_length(stream)).await;
-                self.check_fork()?;
-                return head.ok_or(error);
-            }
-            result => result?,
-        };
+        let answers = self.read_from_quorum(read, |_| false).await?;
         let max_faulty = self.cluster().get_committee().quorums().max_faulty;
-        let mut head = select_head(&answers, answers.len().min(max_faulty + 1));
+        let mut head = select_head(&answers, max_faulty + 1);
         // Too few nodes claim these lengths: they are faulty, or the others are behind.
         let mut lengths = Vec::from_iter(answers.iter().map(|answer| answer.head.next_sequence));
         lengths.retain(|length| *length > head.next_sequence);
@@ -135,22 +132,6 @@ impl Client {
             next_length = lengths.get(lengths.len() / 2).copied();
         }
         Ok(head)
-    }
-
-    /// For a link that cannot carry the copies of the last entry that nodes before version 0.7.0 send.
-    async fn find_head_by_length(&self, stream: StreamKey) -> Option<StreamHead> {
-        // That ends the transfers of the cancelled requests.
-        for voter in &self.cluster().get_committee().configuration().nodes {
-            self.0.connections.discard_connection(voter.id);
-        }
-        let request = self.fetch_highest_certificate(u64::MAX);
-        let certificate =
-            tokio::time::timeout(self.0.options.timeout / 2, request).await.ok()?.ok()?;
-        let length = self.count_stream_entries(stream, certificate.checkpoint().size).await.ok()?;
-        let Some(sequence) = length.checked_sub(1) else { return Some(StreamHead::EMPTY) };
-        let entries =
-            self.find_entries(stream, sequence, 1, CertificateChoice::Newest).await.ok()?;
-        Some(entries.first()?.get_next_head())
     }
 
     /// Asks `max_faulty + 1` nodes that have `min_size` leaves. One of them is honest, so the highest answer
@@ -202,8 +183,7 @@ impl Node {
         stream: StreamKey,
         min_size: u64,
     ) -> Result<HeadAnswer, NodeError> {
-        // No other node confirms a pinned node's claim.
-        let max_payload_bytes = (!self.client.is_pinned()).then_some(MAX_COPIED_PAYLOAD_BYTES);
+        let max_payload_bytes = Some(MAX_COPIED_PAYLOAD_BYTES);
         Node { max_payload_bytes, ..self }.read_head(stream, min_size).await
     }
 

@@ -10,10 +10,10 @@ use nuvale_types::{NodeId, Position};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::short_pages::is_short_page;
+use super::stream::CertificateChoice;
 use crate::client::Node;
 use crate::clock::read_time;
-use crate::read_stream::CertificateChoice;
-use crate::short_pages::is_short_page;
 use crate::{Client, CommittedEntry, NodeError};
 
 /// A certificate is this close to its entry's block time, unless an outage interrupted the append.
@@ -46,7 +46,7 @@ impl Client {
         entries: &mut Vec<CommittedEntry>,
         requested_count: u64,
     ) {
-        if entries.is_empty() || self.is_pinned() || self.are_other_nodes_silent().await {
+        if entries.is_empty() || self.are_other_nodes_silent().await {
             return;
         }
         let confirm = Box::pin(async {
