@@ -10,6 +10,7 @@ use rustix::io::Errno;
 
 use crate::StorageError;
 use crate::error::IoContext;
+use crate::temporary_path::TemporaryPath;
 
 /// Direct I/O needs offsets, lengths and addresses that are multiples of this.
 pub(crate) const PAGE_BYTES: usize = 4096;
@@ -247,12 +248,12 @@ pub(crate) fn create_readable_file(path: &Path) -> Result<File, StorageError> {
 
 /// After a crash, `path` has either its old content or all of `bytes`.
 pub(crate) fn write_atomically(path: &Path, bytes: &[u8]) -> Result<(), StorageError> {
-    let temporary = path.with_extension("tmp");
-    File::create(&temporary)
+    let reservation = TemporaryPath::reserve(path);
+    let temporary = reservation.path();
+    File::create(temporary)
         .and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_data()))
-        .inspect_err(|_| drop(fs::remove_file(&temporary)))
-        .context("write", &temporary)?;
-    fs::rename(&temporary, path).context("rename", &temporary)?;
+        .context("write", temporary)?;
+    fs::rename(temporary, path).context("rename", temporary)?;
     sync_parent(path)
 }
 

@@ -28,6 +28,7 @@ mod snapshot;
 mod space;
 mod statement_file;
 mod store;
+mod temporary_path;
 mod tiers;
 mod worker;
 

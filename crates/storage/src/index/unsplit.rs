@@ -18,6 +18,7 @@ use crate::disk::PagedFile;
 use crate::error::IoContext;
 use crate::file::{self, PAGE_BYTES};
 use crate::file_id::{FileId, INDEX_DIRECTORY, get_file_pages};
+use crate::temporary_path::TemporaryPath;
 use crate::tiers::Tiers;
 
 pub(crate) struct UnsplitTable {
@@ -98,7 +99,8 @@ impl UnsplitTable {
         let end = self.get_page_count();
         let Range { start, .. } = get_file_pages(end - 1);
         let source = self.open_file(self.path.clone())?;
-        let target = self.open_file(self.path.with_extension("tmp"))?;
+        let reservation = TemporaryPath::reserve(&self.path);
+        let target = self.open_file(reservation.path().into())?;
         target.truncate(0).and_then(|()| target.truncate(get_offset(end - start)))?;
         for page in (start..end).step_by(MAX_WRITE_PAGES) {
             let page_count = MAX_WRITE_PAGES.min((end - page) as usize);

@@ -51,7 +51,7 @@ pub(crate) struct Log {
     appender: Mutex<Appender>,
     durable_end: Mutex<LogOffset>,
     durable_end_changed: Condvar,
-    /// Orders the writes of `log.end`, which share a temporary file.
+    /// Orders the writes of `log.end`, so that a lower end never replaces a higher one.
     end_file_lock: Mutex<()>,
     pub is_read_only: bool,
     _directory_lock: Arc<DirectoryLock>,

@@ -12,6 +12,7 @@ use super::{LogOffset, SegmentDirectory};
 use crate::StorageError;
 use crate::disk::PagedFile;
 use crate::error::IoContext;
+use crate::temporary_path::TemporaryPath;
 
 const COPY_BYTES: u32 = 4 << 20;
 
@@ -94,16 +95,17 @@ impl OpenSegments {
         length: u64,
     ) -> Result<Arc<PagedFile>, StorageError> {
         let mut segments = self.segments.lock();
-        let (path, temporary) = (&unlinked.path, unlinked.path.with_extension("tmp"));
-        let mut copy = File::create(&temporary).context("restore the deleted segment", path)?;
+        let reservation = TemporaryPath::reserve(&unlinked.path);
+        let (path, temporary) = (&unlinked.path, reservation.path());
+        let mut copy = File::create(temporary).context("restore the deleted segment", path)?;
         for start in (0..end.byte).step_by(COPY_BYTES as usize) {
             let bytes = unlinked.read(start.into(), COPY_BYTES.min(end.byte - start) as usize)?;
-            copy.write_all(&bytes).context("write", &temporary)?;
+            copy.write_all(&bytes).context("write", temporary)?;
         }
-        copy.set_len(length).context("extend", &temporary)?;
-        copy.sync_data().context("sync", &temporary)?;
+        copy.set_len(length).context("extend", temporary)?;
+        copy.sync_data().context("sync", temporary)?;
         self.directory.save_damaged_bytes(LogOffset { byte: 0, ..end }, None)?;
-        fs::rename(&temporary, path).context("rename", &temporary)?;
+        fs::rename(temporary, path).context("rename", temporary)?;
         self.directory.sync_names()?;
         tracing::error!(?path, "restored the last segment, which was deleted or replaced");
         let segment = Arc::new(self.directory.open_for_writing(end.segment)?);

@@ -20,6 +20,7 @@ use crate::file_id::FileId;
 use crate::index::{BlockRow, TableId};
 use crate::ledger::PendingRepair;
 use crate::ledger::pacer::Interruption;
+use crate::temporary_path::TemporaryPath;
 use crate::{ArchiveFault, LogOffset, StorageError, file};
 
 /// Of segments, and of table files. Bounds the disk space of the files that are being restored.
@@ -207,13 +208,14 @@ impl Archiver {
     /// Creates the local file, with holes where the object is damaged. Returns whether it has all bytes.
     fn download_intact_parts(&mut self, file: FileId) -> Result<bool, Interruption> {
         let tiers = self.ledger.tiers();
-        let (path, temporary) = (tiers.get_path(file), tiers.get_path("restore.tmp"));
-        let target = File::create(&temporary).context("create", &temporary)?;
+        let reservation = TemporaryPath::reserve(&tiers.get_path("restore"));
+        let (path, temporary) = (tiers.get_path(file), reservation.path());
+        let target = File::create(temporary).context("create", temporary)?;
         let mut reader = SequentialReader::new(self.archive.clone(), file, PART_BYTES);
         let (mut offset, mut skipped_count, mut is_complete) = (0, 0, false);
         let mut has_damaged_part = false;
         let write_bytes =
-            |bytes: &[u8], offset| target.write_all_at(bytes, offset).context("write", &temporary);
+            |bytes: &[u8], offset| target.write_all_at(bytes, offset).context("write", temporary);
         while skipped_count < MAX_SKIPPED_PARTS {
             match read_with_retries(&mut reader, offset, &self.stop) {
                 Ok(bytes) if bytes.is_empty() => {
@@ -235,12 +237,12 @@ impl Archiver {
                 Err(error) => return Err(error.into()),
             }
             // One sync of the whole file would delay the log's writes.
-            target.sync_data().context("sync", &temporary)?;
+            target.sync_data().context("sync", temporary)?;
             offset += PART_BYTES as u64;
             self.pacer.limit_rate(PART_BYTES, &self.stop)?;
         }
         self.archive.check_marker()?;
-        fs::rename(&temporary, &path).context("rename", &temporary)?;
+        fs::rename(temporary, &path).context("rename", temporary)?;
         file::sync_parent(&path)?;
         Ok(is_complete)
     }
