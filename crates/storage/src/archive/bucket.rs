@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::local::LocalFileSystem;
@@ -22,6 +22,7 @@ use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
 use url::Url;
 
+use super::classification::{classify_error, describe_error, may_be_range_error};
 use super::s3::{build_s3_store, normalize_endpoint};
 use super::{ArchiveError, ArchiveFault};
 
@@ -194,10 +195,8 @@ impl Bucket {
                 return Err(self.build_error(ArchiveFault::Slow, name, detail));
             }
         };
-        result.map_err(|error| {
-            let detail = describe_error(&error);
-            self.build_error(classify_error(&error, &detail), name, detail)
-        })
+        result
+            .map_err(|error| self.build_error(classify_error(&error), name, describe_error(&error)))
     }
 
     /// The bytes are short or empty if the object ends before `range.end`.
@@ -208,13 +207,10 @@ impl Bucket {
     ) -> Result<ObjectPart, ArchiveError> {
         let (store, path) = (self.get_store()?, self.get_path(name));
         let request = store.get_opts(&path, GetOptions::new().with_range(Some(range.clone())));
+        let mut may_be_past_end = false;
+        let request = request.inspect_err(|error| may_be_past_end = may_be_range_error(error));
         match self.run_request(name, request).await {
-            // The library has no error variant for a range that starts beyond the object. The detail
-            // includes the URL, so the word may be in any error, and only an unclassified one is checked.
-            Err(error)
-                if error.fault == ArchiveFault::Unavailable
-                    && error.detail.to_lowercase().contains("range") =>
-            {
+            Err(error) if may_be_past_end => {
                 let object_bytes = self.run_request(name, store.head(&path)).await?.size;
                 let part = ObjectPart { bytes: Bytes::new(), object_bytes };
                 if object_bytes <= range.start { Ok(part) } else { Err(error) }
@@ -383,35 +379,6 @@ fn parse_url(text: &str) -> Option<(Url, Path)> {
     is_valid.then_some((url, prefix))
 }
 
-/// Keeps only the code of an XML response, whose other fields can repeat the request's credentials.
-fn describe_error(error: &(dyn std::error::Error + 'static)) -> String {
-    let text = error.to_string();
-    let Some((summary, body)) = text.split_once('<') else {
-        let causes = std::iter::successors(error.source(), |cause| cause.source());
-        let cause = causes.last().map(ToString::to_string).filter(|cause| !text.contains(cause));
-        return cause.map_or(text.clone(), |cause| format!("{text}: {cause}"));
-    };
-    let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
-    format!("{summary}{}", code.unwrap_or_default())
-}
-
-fn classify_error(error: &object_store::Error, detail: &str) -> ArchiveFault {
-    use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
-    // The library exposes an HTTP status only as text.
-    let is_throttled = ["429 Too Many", "503 Service"].iter().any(|text| detail.contains(text));
-    // A proxy without a backend answers 404 too. A store says what it lacks, as in `NoSuchKey`.
-    let is_unexplained_404 = detail.contains("404 Not Found") && !detail.contains("NoSuch");
-    match error {
-        _ if detail.contains("NoSuchBucket") => ArchiveFault::Misconfigured,
-        _ if is_unexplained_404 => ArchiveFault::Unavailable,
-        NotFound { .. } => ArchiveFault::Missing,
-        PermissionDenied { .. } | Unauthenticated { .. } => ArchiveFault::Denied,
-        _ if detail.contains("403 Forbidden") => ArchiveFault::Denied,
-        _ if is_throttled => ArchiveFault::Throttled,
-        _ => ArchiveFault::Unavailable,
-    }
-}
-
 #[cfg(test)]
 mod response_tests;
 
@@ -429,11 +396,5 @@ mod tests {
         }
         assert_eq!(open("s3://b/p/").unwrap().get_path("log/1").as_ref(), "p/log/1");
         assert_eq!(open("file:///a%20b").unwrap().find_directory().unwrap().as_os_str(), "/a b");
-    }
-
-    #[test]
-    fn an_error_response_is_reduced_to_its_code() {
-        let text = "403: <Error><Code>InvalidToken</Code><Token-0>secret</Token-0></Error>";
-        assert_eq!(describe_error(&std::io::Error::other(text)), "403: InvalidToken");
     }
 }

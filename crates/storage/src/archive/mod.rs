@@ -4,6 +4,7 @@
 
 mod branch;
 mod bucket;
+mod classification;
 mod correction;
 mod damage_list;
 mod discovery;

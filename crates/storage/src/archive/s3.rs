@@ -26,7 +26,8 @@ pub(super) fn build_s3_store(
     variables: impl IntoIterator<Item = (String, String)>,
 ) -> Result<AmazonS3, String> {
     // The library's own timeout would limit the length of a transfer.
-    let options = ClientOptions::new().with_timeout_disabled();
+    // Only an endpoint that the operator sets can be HTTP, and `AWS_ALLOW_HTTP` overrides this default.
+    let options = ClientOptions::new().with_timeout_disabled().with_allow_http(true);
     let mut builder = AmazonS3Builder::new().with_client_options(options);
     // A bucket with Object Lock refuses an upload without a checksum.
     let mut default_checksum = Some(Checksum::SHA256);
@@ -42,8 +43,8 @@ pub(super) fn build_s3_store(
     }
     check_credentials(&builder)?;
     let retry = RetryConfig { max_retries: MAX_RETRIES, ..RetryConfig::default() };
-    // Only an endpoint that the operator sets can be HTTP. The tags authenticate the payload.
-    let builder = builder.with_retry(retry).with_allow_http(true).with_unsigned_payload(true);
+    // The tags authenticate the payload.
+    let builder = builder.with_retry(retry).with_unsigned_payload(true);
     builder.with_url(url).build().map_err(|error| error.to_string())
 }
 

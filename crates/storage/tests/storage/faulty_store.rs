@@ -1,17 +1,20 @@
 //! A directory as an object store, with a hook before each request.
 
 use std::fmt;
-use std::sync::Arc;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
     CopyOptions, GetOptions, GetRange, GetResult, GetResultPayload, ListResult, MultipartUpload,
     ObjectMeta, ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload,
-    PutResult, Result,
+    PutResult, Result, RetryConfig,
 };
 use parking_lot::Mutex;
 
@@ -24,6 +27,7 @@ pub enum Request {
 #[derive(Clone, Copy)]
 pub enum Response {
     Normal,
+    /// A text that starts with an HTTP status gives the S3 client's error for that status.
     Error(&'static str),
     Hang,
     /// The transfer takes this long. A download makes steady progress meanwhile.
@@ -75,12 +79,36 @@ impl FaultyStore {
         match response.unwrap_or(Response::Normal) {
             Response::Normal => Ok(None),
             Response::Slow(duration) => Ok(Some(duration)),
-            Response::Error(text) => {
-                Err(object_store::Error::Generic { store: "test", source: text.into() })
-            }
+            Response::Error(text) => Err(match text[..3].parse::<u16>() {
+                Ok(status) => fetch_status_error(status).await,
+                Err(_) => object_store::Error::Generic { store: "test", source: text.into() },
+            }),
             Response::Hang => std::future::pending().await,
         }
     }
+}
+
+/// Only the library constructs its error type, so a server on loopback responds with `status`.
+async fn fetch_status_error(status: u16) -> object_store::Error {
+    static CLIENT: LazyLock<AmazonS3> = LazyLock::new(|| {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                let lines = BufReader::new(&stream).lines().map_while(std::io::Result::ok);
+                let request: String = lines.take_while(|line| !line.is_empty()).collect();
+                let status = request.strip_prefix("GET /bucket/").and_then(|it| it.get(..3));
+                let headers = "Content-Length: 0\r\nConnection: close";
+                write!(stream, "HTTP/1.1 {} Error\r\n{headers}\r\n\r\n", status.unwrap_or("400"))
+                    .ok();
+            }
+        });
+        let builder = AmazonS3Builder::new().with_endpoint(endpoint).with_allow_http(true);
+        let builder = builder.with_access_key_id("key").with_secret_access_key("secret");
+        let retry = RetryConfig { max_retries: 0, ..RetryConfig::default() };
+        builder.with_bucket_name("bucket").with_retry(retry).build().unwrap()
+    });
+    CLIENT.get(&status.to_string().into()).await.unwrap_err()
 }
 
 impl fmt::Debug for FaultyStore {

@@ -7,6 +7,14 @@ use super::*;
 
 /// The server answers one request, and then refuses connections.
 fn connect_bucket(status: &'static str, body: &'static str) -> Arc<Bucket> {
+    connect_bucket_with_variable(status, body, ("AWS_REGION", "eu-central-1"))
+}
+
+fn connect_bucket_with_variable(
+    status: &'static str,
+    body: &'static str,
+    variable: (&str, &str),
+) -> Arc<Bucket> {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
@@ -20,6 +28,7 @@ fn connect_bucket(status: &'static str, body: &'static str) -> Arc<Bucket> {
         ("AWS_ENDPOINT_URL", &*endpoint),
         ("AWS_ACCESS_KEY_ID", "key"),
         ("AWS_SECRET_ACCESS_KEY", "secret"),
+        variable,
     ];
     let variables = variables.map(|(name, value)| (name.into(), value.into()));
     let store = Arc::new(build_s3_store("s3://b", variables).unwrap());
@@ -53,4 +62,25 @@ async fn only_the_store_can_call_an_object_missing() {
 async fn an_object_is_missing_although_its_url_contains_the_word_range() {
     let bucket = connect_bucket("404 Not Found", "<Error><Code>NoSuchKey</Code></Error>");
     assert_eq!(bucket.find_object("orange/object", 1).await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn text_in_a_url_or_a_body_does_not_change_the_fault() {
+    let body = "<Error><Code>NoSuchKey</Code><Key>NoSuchBucket/403 Forbidden</Key></Error>";
+    let result = connect_bucket("404 Not Found", body).read_range("NoSuchBucket", 0..1).await;
+    assert_eq!(result.err().unwrap().fault, ArchiveFault::Missing);
+    let result = connect_bucket("404 Not Found", "").read_range("NoSuchKey", 0..1).await;
+    assert_eq!(result.err().unwrap().fault, ArchiveFault::Unavailable);
+    let result = connect_bucket("400 Bad Request", "503 Service").read_range("a", 0..1).await;
+    assert_eq!(result.err().unwrap().fault, ArchiveFault::Unavailable);
+}
+
+#[tokio::test]
+async fn no_request_uses_http_if_the_operator_forbids_it() {
+    let body = "<Error><Code>NoSuchKey</Code></Error>";
+    for (value, expected) in [("true", ArchiveFault::Missing), ("false", ArchiveFault::Unavailable)]
+    {
+        let bucket = connect_bucket_with_variable("404 Not Found", body, ("AWS_ALLOW_HTTP", value));
+        assert_eq!(bucket.read_range("object", 0..1).await.err().unwrap().fault, expected);
+    }
 }
