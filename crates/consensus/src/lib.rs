@@ -22,7 +22,6 @@ mod overhead;
 mod pacemaker;
 mod proposer;
 mod ranking;
-mod rebuild;
 mod rejoin;
 mod repeater;
 mod replica;
@@ -47,9 +46,6 @@ pub use join::{
 };
 pub use message::{Acknowledgement, Envelope, Message, Vote};
 pub use output::{EnclaveChannel, Output, Recipients};
-pub use rebuild::{
-    CarriedBlocks, Equivocation, MisdatedBlock, RebuildError, RebuiltChain, get_min_survivor_count,
-};
 pub use rejoin::{PollReply, build_rejoin_nonce};
 pub use replica::{Replica, ReplicaOptions};
 pub use settings::{HeightWindows, Settings, SettingsOverrides, VoteRouting};

@@ -21,7 +21,7 @@ impl FullBlock {
     /// C5: the block that the recovery certificate of `proof` commits.
     pub fn from_recovery_proof(proof: &EpochProof) -> Self {
         let header = proof.certificate.header;
-        let batch = Batch::from_recovery_record(header.epoch, proof.record.clone());
+        let batch = Batch::from_recovery_header(&header, &proof.record);
         let block = Arc::new(Block::from_recovery_header(header, &batch));
         Self { id: header.compute_id(), block, batches: vec![Arc::new(batch)] }
     }

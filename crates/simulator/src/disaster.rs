@@ -1,20 +1,18 @@
 //! Disasters (C5, C6): all but a few nodes lose their disks, and the operators recover the ledger.
 
 mod pending_change;
+mod planning;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nuvale_consensus::{Envelope, Message, RebuildError, RebuiltChain, get_min_survivor_count};
-use nuvale_execution::fixtures::Tampering;
-use nuvale_execution::{Commit, Recovered};
-use nuvale_operator_rules::{
-    PlanError, ReportKind, SurvivorError, check_counter, check_retired_keys,
-};
+use nuvale_consensus::{Envelope, Message};
+use nuvale_recovery::{NextStep, Plan, get_min_survivor_count};
 use nuvale_types::fixtures::derive_operator_key;
-use nuvale_types::{Committee, Configuration, NodeId, RecoveryPlan};
+use nuvale_types::{Committee, Epoch};
 
+pub use self::planning::RecoveryOutcome;
+use self::planning::Reports;
 use crate::host::{Host, InstalledPlans};
 use crate::{HostIndex, Packet, Simulation, Violation};
 
@@ -24,30 +22,16 @@ const INSTALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Of a survivor that keeps running, unless a plan is installed earlier.
 const ISOLATION_DURATION: Duration = Duration::from_secs(10);
 
-/// What the disaster recovery of one set of survivors would do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum RecoveryOutcome {
-    /// The survivors hold a certificate for the highest block that can be committed.
-    Certified,
-    /// The plan has a block that can be committed, and for which no survivor holds a certificate.
-    Uncertified,
-    Refused,
-}
-
-/// The reports of the fewest honest survivors that C6 allows, and of at most one faulty survivor.
-struct Reports {
-    by_node: BTreeMap<NodeId, Recovered>,
-    kinds: BTreeMap<NodeId, ReportKind>,
-    faulty_id: Option<NodeId>,
-}
-
 /// The roles that a disaster gives the hosts. All others are lost.
+#[derive(Clone, Default)]
 struct Survivors {
     honest: Vec<HostIndex>,
     /// A Byzantine or rolled-back host, or an honest one that keeps running after its export.
     faulty: Option<HostIndex>,
     /// The faulty survivor, if it keeps running. It learns of the plan from its peers.
     running: Option<HostIndex>,
+    /// The disaster has also destroyed the survivors' counters, so no report proves the tail.
+    lacks_counters: bool,
 }
 
 impl Simulation {
@@ -58,9 +42,36 @@ impl Simulation {
         let mut outcomes = Vec::new();
         for window in honest.windows(get_min_survivor_count(&committee)) {
             for faulty in faulty.iter().copied().map(Some).chain([None]) {
-                let survivors = Survivors { honest: window.to_vec(), faulty, running: None };
+                let survivors = Survivors { honest: window.to_vec(), faulty, ..Default::default() };
                 let Some(mut reports) = self.export_reports(&survivors) else { continue };
-                outcomes.push(self.rebuild_chain(&mut reports)?.1);
+                if reports.has_epoch(committee.epoch()) {
+                    outcomes.push(self.plan_and_check(&mut reports)?.1);
+                }
+            }
+        }
+        outcomes.extend(self.check_insufficient_survivors(&committee)?);
+        Ok(outcomes)
+    }
+
+    /// Plans from one honest voter too few, and from the voters of the previous epoch that have missed
+    /// its end. Operators pass no option, so each plan must keep every committable block.
+    fn check_insufficient_survivors(
+        &mut self,
+        newest: &Committee,
+    ) -> Result<Vec<RecoveryOutcome>, Violation> {
+        let previous_epoch = Epoch(newest.epoch().0.saturating_sub(1));
+        let previous = self.environment.checker.get_committee(previous_epoch).clone();
+        let (_, mut lagging) = self.partition_voters(&previous);
+        lagging.retain(|index| {
+            self.hosts[*index].find_status().is_some_and(|status| status.epoch < newest.epoch())
+        });
+        let (_, honest) = self.partition_voters(newest);
+        let short_windows = honest.windows((get_min_survivor_count(newest) - 1).max(1));
+        let mut outcomes = Vec::new();
+        for honest in short_windows.chain(lagging.windows(get_min_survivor_count(&previous))) {
+            let survivors = Survivors { honest: honest.to_vec(), ..Default::default() };
+            if let Some(reports) = self.export_reports(&survivors) {
+                outcomes.push(self.check_plan_without_options(&reports)?);
             }
         }
         Ok(outcomes)
@@ -93,35 +104,38 @@ impl Simulation {
             }
         }
         let Some(mut reports) = self.export_reports(survivors) else { return Ok(false) };
-        // A logged commit has ended the epoch whose voters were chosen.
+        // Otherwise a logged commit has ended the epoch whose voters were chosen, or none has reached it.
         let epoch = self.get_committee().epoch();
-        if reports.by_node.values().any(|report| report.state.committee().epoch() > epoch) {
+        if reports.has_epoch(epoch.next()) || !reports.has_epoch(epoch) {
             return Ok(false);
         }
-        let (chain, outcome) = self.rebuild_chain(&mut reports)?;
+        let (mut plan, outcome) = self.plan_and_check(&mut reports)?;
         self.environment.coverage.record_event(format!("disaster: {outcome:?}"));
-        let Some(chain) = chain else { return Ok(false) };
-        if let Some(record) = chain.find_pending_record() {
-            let pending = record.change.configuration.clone();
-            self.complete_pending_change(chain, pending, &reports, survivors)?;
-        } else {
-            let current = chain.epochs().current().configuration();
-            let mut next = current.clone();
-            self.retire_keys(current, &mut next, &reports);
-            self.start_recovered_epoch(&chain, next, survivors)?;
+        // Only honest survivors start the epoch of a pending change.
+        if plan.as_ref().is_some_and(|plan| plan.next_step == NextStep::RecoverAgain)
+            && reports.remove_faulty_report()
+        {
+            plan =
+                if reports.has_epoch(epoch) { self.plan_and_check(&mut reports)?.0 } else { None };
+        }
+        let Some(plan) = plan else { return Ok(false) };
+        match plan.next_step {
+            NextStep::StartNodes => self.start_recovered_epoch(&plan, &reports, survivors)?,
+            _ => self.complete_pending_change(&plan, &reports, survivors)?,
         }
         Ok(true)
     }
 
-    /// Installs the plan that ends `chain` with `configuration`, and runs until its epoch commits.
+    /// Installs `plan`, and runs until its epoch commits.
     fn start_recovered_epoch(
         &mut self,
-        chain: &RebuiltChain,
-        configuration: Configuration,
+        plan: &Plan,
+        reports: &Reports,
         survivors: &Survivors,
     ) -> Result<(), Violation> {
-        let lagging_survivors = chain.list_carried_blocks().lagging_survivors;
-        let (plans, running) = (self.sign_plan(chain, configuration)?, survivors.running);
+        self.create_rekeyed_hosts(plan.chain.epochs().current().configuration(), reports);
+        let lagging_survivors = &plan.carried.lagging_survivors;
+        let (plans, running) = (self.sign_plan(plan)?, survivors.running);
         self.end_benign_faults();
         let committee = plans.epochs.current();
         for index in 0..self.hosts.len() {
@@ -175,138 +189,21 @@ impl Simulation {
         let faulty = random.choose_item(&faulty).copied().filter(|_| random.draw_bool(0.7));
         let running = others.first().copied().filter(|_| faulty.is_none() && random.draw_bool(0.8));
         let is_possible = honest.len() == get_min_survivor_count(&committee);
-        is_possible.then_some(Survivors { honest, faulty: faulty.or(running), running })
+        let (faulty, lacks_counters) =
+            (faulty.or(running), running.is_none() && random.draw_bool(0.15));
+        is_possible.then_some(Survivors { honest, faulty, running, lacks_counters })
     }
 
-    /// Returns `None` if no survivor has reached the epoch from which they were chosen.
-    fn export_reports(&mut self, survivors: &Survivors) -> Option<Reports> {
-        let (mut by_node, mut kinds) = (BTreeMap::new(), BTreeMap::new());
-        for &index in survivors.honest.iter().chain(&survivors.faulty) {
-            let (host, environment) = (&self.hosts[index], &mut self.environment);
-            let (mut report, committed, commits) =
-                host.take_backup().disk.replay_log(&environment.genesis).ok()?;
-            // A power loss can come between the write of a certificate and its commit's output.
-            let epoch = environment.checker.get_newest_committee().epoch();
-            let is_in_known_epoch =
-                |it: &&Commit| !it.ends_epoch() || it.certificate.header.epoch < epoch;
-            for commit in commits.iter().take_while(is_in_known_epoch) {
-                environment.checker.check_commit(commit).expect("a logged commit is valid");
-            }
-            // The operators override each refusal, also for the faulty survivor's incomplete log.
-            let counter = host.enclave.stored_counter.ok_or(SurvivorError::LostCounter);
-            let kind = match counter.and_then(|counter| check_counter(&counter, &report)) {
-                Ok(()) => ReportKind::Ordinary,
-                Err(error) => {
-                    let has_lost_data = environment.checker.has_lost_data(&host.identity);
-                    let is_expected =
-                        host.is_byzantine || has_lost_data || host.enclave.has_lost_state();
-                    assert!(is_expected, "the export refuses intact host {index}: {error}");
-                    ReportKind::CounterIgnored
-                }
-            };
-            kinds.insert(host.identity.node_id(), kind);
-            // Small counts stand for the export's limit, and 0 for a report of version 0.1.0.
-            let committed_count = environment.random.choose_from([0, 2, 192]);
-            report.uncommitted_blocks.splice(0..0, committed.list_last_blocks(committed_count));
-            if host.is_byzantine && environment.random.draw_bool(0.9) {
-                report = environment.random.choose_from(Tampering::ALL).apply(report);
-            }
-            by_node.insert(host.identity.node_id(), report);
-        }
-        let epoch = self.environment.checker.get_newest_committee().epoch();
-        let faulty_id = survivors.faulty.map(|index| self.hosts[index].identity.node_id());
-        let has_epoch = by_node.values().any(|report| report.state.committee().epoch() == epoch);
-        has_epoch.then_some(Reports { by_node, kinds, faulty_id })
-    }
-
-    /// Leaves out a report that the rebuild names, and checks that the chain has the true stream
-    /// heads and every block that votes can commit.
-    fn rebuild_chain(
-        &mut self,
-        reports: &mut Reports,
-    ) -> Result<(Option<RebuiltChain>, RecoveryOutcome), Violation> {
-        let checker = &self.environment.checker;
-        let committee = checker.get_newest_committee();
-        let chain = match RebuiltChain::new(&reports.by_node) {
-            Ok(chain) if chain.epochs().current().epoch() == committee.epoch() => chain,
-            Ok(_) if reports.faulty_id.is_some() => return Ok((None, RecoveryOutcome::Refused)),
-            // With 4 nodes, one honest survivor and the lost nodes can have committed either block.
-            Err(RebuildError::Ambiguous { leader_id, .. })
-                if checker.may_conflict(committee.epoch(), leader_id)
-                    && (reports.faulty_id.is_some()
-                        || committee.get_one_round_threshold() == committee.quorums().quorum) =>
-            {
-                return Ok((None, RecoveryOutcome::Refused));
-            }
-            Err(
-                RebuildError::DisputedStreamHeads { .. }
-                | RebuildError::UnconfirmedStreamHeads { .. },
-            ) if reports.faulty_id.is_some() => {
-                return Ok((None, RecoveryOutcome::Refused));
-            }
-            // A node that has lost its counter may join, and its report then lacks its earlier blocks.
-            Err(RebuildError::UnconfirmedSnapshot { node_id })
-                if reports.kinds[&node_id] == ReportKind::CounterIgnored =>
-            {
-                return Ok((None, RecoveryOutcome::Refused));
-            }
-            Ok(_) => {
-                return Err(Violation::FailedRecovery("the chain ends in another epoch".into()));
-            }
-            Err(error) => {
-                let named =
-                    error.find_faulty_survivor().filter(|id| reports.faulty_id == Some(*id));
-                let named = named.ok_or(Violation::FailedRecovery(error.to_string()))?;
-                reports.by_node.remove(&named);
-                reports.kinds.remove(&named);
-                self.environment.coverage.record_event("disaster: a report is named");
-                let has_epoch =
-                    |report: &Recovered| report.state.committee().epoch() == committee.epoch();
-                return match reports.by_node.values().any(has_epoch) {
-                    true => self.rebuild_chain(reports),
-                    false => Ok((None, RecoveryOutcome::Refused)),
-                };
-            }
-        };
-        let RecoveryPlan { header, .. } = chain.build_plan(committee.configuration().clone());
-        let committable = checker.check_rebuilt_tip(header.epoch, header.prepared)?;
-        checker.check_stream_heads(chain.get_certified_size(), chain.get_certified_heads())?;
-        let outcome = match committable.checkpoint.size > chain.get_certified_size() {
-            true => RecoveryOutcome::Uncertified,
-            false => RecoveryOutcome::Certified,
-        };
-        Ok((Some(chain), outcome))
-    }
-
-    /// Replaces in `next` only the keys of `earlier` that must be retired. A survivor keeps its disk.
-    fn retire_keys(
-        &mut self,
-        earlier: &Configuration,
-        next: &mut Configuration,
-        reports: &Reports,
-    ) {
-        while let Err(PlanError::KeptKeys { node_id, .. }) =
-            check_retired_keys(earlier, next, &reports.kinds)
-        {
-            let node = next.nodes.iter_mut().find(|node| node.id == node_id);
-            self.rekey_node(node.expect("the node votes"), reports.kinds.contains_key(&node_id));
-        }
-    }
-
-    fn sign_plan(
-        &mut self,
-        chain: &RebuiltChain,
-        configuration: Configuration,
-    ) -> Result<InstalledPlans, Violation> {
-        let (committee, plan) = (chain.epochs().current(), chain.build_plan(configuration));
+    fn sign_plan(&mut self, plan: &Plan) -> Result<InstalledPlans, Violation> {
+        let (committee, recovery) = (plan.chain.epochs().current(), &plan.recovery);
         let operators = committee.configuration().operators.iter();
         let signatures: Vec<_> = operators
-            .map(|operator| plan.sign(operator.id, &derive_operator_key(operator.id)))
+            .map(|operator| recovery.sign(operator.id, &derive_operator_key(operator.id)))
             .collect();
-        let proof = plan.build_proof(committee, &signatures).expect("the operators are listed");
+        let proof = recovery.build_proof(committee, &signatures).expect("the operators are listed");
         let epochs = self.environment.checker.record_recovery(Arc::new(proof))?;
-        let snapshot_id = Some(chain.compute_snapshot_id(epochs.current()));
-        Ok(InstalledPlans { epochs, blocks: chain.list_carried_blocks().blocks, snapshot_id })
+        let (blocks, snapshot_id) = (plan.carried.blocks.clone(), Some(plan.snapshot_id));
+        Ok(InstalledPlans { epochs, blocks, snapshot_id })
     }
 
     /// A survivor that lacks no older block ends the epoch although all other nodes stay down.

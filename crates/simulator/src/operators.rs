@@ -42,9 +42,14 @@ pub(crate) struct Operators {
 impl Operators {
     /// New keys for node `node_id`.
     fn generate_identity(&mut self, node_id: NodeId) -> Identity {
-        let rekey_count = self.rekey_counts.entry(node_id).or_default();
-        *rekey_count += 1;
-        Identity::new(node_id, *rekey_count)
+        let identity = self.get_next_identity(node_id);
+        *self.rekey_counts.entry(node_id).or_default() += 1;
+        identity
+    }
+
+    /// The keys that node `node_id` gets at its next rotation.
+    pub fn get_next_identity(&self, node_id: NodeId) -> Identity {
+        Identity::new(node_id, self.rekey_counts.get(&node_id).map_or(1, |count| count + 1))
     }
 }
 

@@ -160,7 +160,7 @@ impl LogGap {
         let [ControlRecord::Configuration(record)] = &batch.header().control_records[..] else {
             return false;
         };
-        let expected_batch = Batch::from_recovery_record(header.epoch, record.clone());
+        let expected_batch = Batch::from_recovery_header(&header, record);
         header.is_recovery()
             && (header.height, header.compute_digest()) == self.next_block
             && *block.block == Block::from_recovery_header(header, &expected_batch)

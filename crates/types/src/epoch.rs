@@ -195,6 +195,12 @@ impl EpochChain {
         proof.certificate.header.is_recovery().then_some(proof)
     }
 
+    /// The position at which a recovery has ended `epoch`, if it may have dropped acknowledged entries (C6).
+    pub fn find_unproved_tail(&self, epoch: Epoch) -> Option<u64> {
+        let proof = self.find_recovery_proof(epoch).filter(|proof| proof.has_unproved_tail())?;
+        Some(proof.certificate.header.prepared.checkpoint.size)
+    }
+
     /// The last committed block of `epoch` apart from a recovery block, if the epoch has ended.
     pub fn find_last_proposed_block(&self, epoch: Epoch) -> Option<BlockRef> {
         let index = usize::try_from(epoch.0).ok()?;
@@ -247,6 +253,9 @@ impl EpochChain {
         let end = self.get_committee(epoch.next()).ok().map(|next| next.genesis_block().checkpoint);
         let checkpoint = verified.checkpoint();
         let is_beyond_end = end.is_some_and(|end| checkpoint.size >= end.size && checkpoint != end);
+        if is_beyond_end && let Some(position) = self.find_unproved_tail(epoch) {
+            return Err(VerifyError::LostTail { epoch, position });
+        }
         if checkpoint.size < start || is_beyond_end {
             return Err(VerifyError::InvalidEpochChange(
                 "the certificate's size lies outside its epoch",

@@ -47,6 +47,11 @@ pub enum VerifyError {
     InvalidEvidence(&'static str),
     #[error("invalid epoch change: {0}")]
     InvalidEpochChange(&'static str),
+    #[error(
+        "the certificate covers entries that a disaster recovery has lost: the operators have signed \
+         that acknowledged entries of epoch {epoch} from position {position} on may be lost"
+    )]
+    LostTail { epoch: Epoch, position: u64 },
     #[error("invalid configuration: {0}")]
     InvalidConfiguration(#[from] ConfigurationError),
 }

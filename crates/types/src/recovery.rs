@@ -26,11 +26,42 @@ impl Header {
     }
 }
 
+/// The nonce of a recovery block's batch is 0, or this if the reports do not prove that the plan keeps every
+/// acknowledged entry (C6). The signed header covers it, so no epoch proof can omit it.
+const UNPROVED_TAIL_NONCE: u64 = 1;
+
 impl Batch {
-    /// The only batch of the recovery block that ends `epoch` with `record`.
+    /// The only batch of a recovery block that ends `epoch` with `record`, and whose tail is proved.
     pub fn from_recovery_record(epoch: Epoch, record: Arc<ConfigurationRecord>) -> Self {
-        let control_records = vec![ControlRecord::Configuration(record)];
-        Self::new(BatchHeader { epoch, origin: NodeId(0), nonce: 0, control_records }, Vec::new())
+        build_recovery_batch(epoch, record, 0)
+    }
+
+    /// The only batch of the recovery block with `header` and `record`.
+    pub fn from_recovery_header(header: &Header, record: &Arc<ConfigurationRecord>) -> Self {
+        let nonce = if has_unproved_tail(header, record) { UNPROVED_TAIL_NONCE } else { 0 };
+        build_recovery_batch(header.epoch, record.clone(), nonce)
+    }
+}
+
+fn build_recovery_batch(epoch: Epoch, record: Arc<ConfigurationRecord>, nonce: u64) -> Batch {
+    let control_records = vec![ControlRecord::Configuration(record)];
+    Batch::new(BatchHeader { epoch, origin: NodeId(0), nonce, control_records }, Vec::new())
+}
+
+fn hash_unproved_batch_list(epoch: Epoch, record: &Arc<ConfigurationRecord>) -> Digest {
+    let batch = build_recovery_batch(epoch, record.clone(), UNPROVED_TAIL_NONCE);
+    Header::hash_batch_list(&[batch.digest()])
+}
+
+fn has_unproved_tail(header: &Header, record: &Arc<ConfigurationRecord>) -> bool {
+    header.is_recovery()
+        && header.batch_list_digest == hash_unproved_batch_list(header.epoch, record)
+}
+
+impl EpochProof {
+    /// Whether the operators have signed that the newest acknowledged entries of the ended epoch may be lost.
+    pub fn has_unproved_tail(&self) -> bool {
+        has_unproved_tail(&self.certificate.header, &self.record)
     }
 }
 
@@ -83,12 +114,26 @@ impl RecoveryPlan {
         Self { record, inclusion_proof, header }
     }
 
+    /// C6: states that the plan may drop acknowledged entries.
+    pub fn mark_unproved_tail(&mut self) {
+        self.header.batch_list_digest = hash_unproved_batch_list(self.header.epoch, &self.record);
+    }
+
+    pub fn has_unproved_tail(&self) -> bool {
+        has_unproved_tail(&self.header, &self.record)
+    }
+
     /// Checks that the plan may end the epoch of `committee`, and returns the next committee.
     pub fn validate(&self, committee: &Committee) -> Result<Committee, VerifyError> {
         let Self { record, inclusion_proof, header } = self.clone();
         let Header { prepared: parent, checkpoint, .. } = header;
-        let is_canonical = parent.height.0 < u64::MAX
-            && *self == Self::new(committee, parent, record, inclusion_proof, checkpoint);
+        let is_canonical = parent.height.0 < u64::MAX && {
+            let mut expected = Self::new(committee, parent, record, inclusion_proof, checkpoint);
+            if self.has_unproved_tail() {
+                expected.mark_unproved_tail();
+            }
+            *self == expected
+        };
         if !is_canonical {
             return Err(VerifyError::InvalidEpochChange(
                 "the header is not that of a recovery block of this epoch",

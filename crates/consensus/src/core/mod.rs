@@ -23,7 +23,6 @@ use nuvale_enclave::Counter;
 use nuvale_execution::{Execution, LoggedVotes};
 use nuvale_types::{BlockId, NodeId, View};
 
-pub(crate) use self::block_times::compute_min_first_block_time;
 pub use self::block_times::may_precede_block_time;
 pub(crate) use self::chain::{Chain, get_key, get_parent_key, get_ref_key, remove_below};
 use self::leader_change::LeaderChange;

@@ -132,7 +132,7 @@ impl Checker {
         epochs
     }
 
-    fn get_committee(&self, epoch: Epoch) -> &Arc<Committee> {
+    pub fn get_committee(&self, epoch: Epoch) -> &Arc<Committee> {
         self.epochs.get_committee(epoch).expect("a host enters an epoch through a commit")
     }
 

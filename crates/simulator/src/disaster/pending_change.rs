@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use nuvale_consensus::{Message, RebuiltChain, get_min_survivor_count};
-use nuvale_types::Configuration;
+use nuvale_consensus::Message;
+use nuvale_recovery::{NextStep, Plan};
 
 use super::{INSTALL_TIMEOUT, Reports, Survivors};
 use crate::host::InstalledPlans;
@@ -41,45 +41,31 @@ impl Simulation {
         self.recover_from_survivors(&survivors).map(drop)
     }
 
-    /// Signs the plan that starts the epoch of `pending`, and then recovers that epoch.
+    /// Signs `plan`, which starts the epoch of a pending change, and then recovers that epoch.
     pub(super) fn complete_pending_change(
         &mut self,
-        mut chain: RebuiltChain,
-        pending: Configuration,
+        plan: &Plan,
         reports: &Reports,
         survivors: &Survivors,
     ) -> Result<(), Violation> {
-        let (reported, carried) = (chain.epochs().current().clone(), chain.list_carried_blocks());
-        let plans = self.sign_plan(&chain, pending.clone())?;
-        let committee = plans.epochs.current().clone();
+        let plans = self.sign_plan(plan)?;
         // A later fault can start the lost hosts, and no survivor may then complete their quorum.
         survivors.honest.iter().for_each(|index| self.hosts[*index].install_plans(plans.clone()));
         let mut honest = Vec::from_iter(survivors.honest.iter().map(|it| self.activate_keys(*it)));
         let faulty = survivors.faulty.map(|index| self.activate_keys(index));
-        let survivors = Survivors { honest: honest.clone(), faulty, running: None };
-
-        let get_node_id = |index: &HostIndex| self.hosts[*index].identity.node_id();
-        honest.retain(|index| committee.get_voter(get_node_id(index)).is_ok());
-        if honest.len() >= get_min_survivor_count(&committee)
-            && honest.iter().any(|index| !carried.lagging_survivors.contains(&get_node_id(index)))
-        {
+        if plan.next_step == NextStep::RecoverAgain {
+            honest.retain(|index| self.hosts[*index].identity.is_listed(plans.epochs.current()));
             return self.recover_started_epoch(&plans, honest);
         }
-
         self.environment.coverage.record_event("pending change: its epoch ends unstarted");
-        let proof = plans.epochs.proofs().last().expect("the plan ends an epoch");
-        assert!(chain.apply_recovery_proof(proof), "the plan is of this chain");
-        let mut next = pending;
-        // C7: a survivor that the change has removed returns with its keys.
-        let removed = reported.configuration().nodes.iter().filter(|node| {
-            reports.kinds.contains_key(&node.id) && committee.find_node(node.id).is_none()
-        });
-        next.nodes.extend(removed.cloned());
-        next.nodes.sort_by_key(|node| node.id);
-        for earlier in [&reported, &committee] {
-            self.retire_keys(earlier.configuration(), &mut next, reports);
-        }
-        self.start_recovered_epoch(&chain, next, &survivors)
+        let second_plan = (self.plan_from_reports(reports, true))
+            .map_err(|refusal| Violation::FailedRecovery(refusal.to_string()))?;
+        assert!(
+            second_plan.recovery.has_unproved_tail(),
+            "no report shows that the epoch is empty"
+        );
+        let survivors = Survivors { honest, faulty, ..Default::default() };
+        self.start_recovered_epoch(&second_plan, reports, &survivors)
     }
 
     /// Returns the host that continues the node of host `index`, with its disk if it has new keys.
@@ -114,7 +100,7 @@ impl Simulation {
             statuses.all(|status| status.is_some_and(|status| status.epoch == epoch))
         })?;
         self.run_for(SHUTDOWN_DELAY)?;
-        match self.recover_from_survivors(&Survivors { honest, faulty: None, running: None })? {
+        match self.recover_from_survivors(&Survivors { honest, ..Default::default() })? {
             true => Ok(()),
             false => Err(Violation::FailedRecovery(format!("no plan ends epoch {epoch}"))),
         }

@@ -24,6 +24,10 @@ impl Host {
         self.plans = Some(plans);
     }
 
+    pub fn find_installed_epochs(&self) -> Option<&EpochChain> {
+        self.plans.as_ref().map(|plans| &plans.epochs)
+    }
+
     pub(super) fn load_plans(&self, replica: &mut Replica) {
         if let Some(InstalledPlans { epochs, blocks, .. }) = &self.plans {
             replica.install_recovery_plans(epochs, blocks.clone());

@@ -5,7 +5,7 @@ use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use nuvale_api::epoch_file::{
     get_accepted_loss_file, get_epoch_file, get_planned_snapshot_file, get_recovery_block_file,
 };
@@ -30,15 +30,6 @@ pub fn install_plan(options: &ProposalOptions) -> anyhow::Result<()> {
         epochs.extend(proof.clone())?;
     }
     let cluster_file = options.cluster.get_cluster_file();
-    // C6: this machine's proof may be the only sign that a confirmation of an empty epoch is false.
-    let saved_proof = known_epochs.proofs().get(plan.header.epoch.0 as usize);
-    ensure!(
-        saved_proof.is_none_or(|it| it.certificate.header.is_recovery()),
-        "{:?} proves that a change has committed and ended epoch {}, which this plan would end again; \
-         give that file to the other operators in place of this plan",
-        get_epoch_file(&cluster_file),
-        plan.header.epoch
-    );
     if let Some(loss) = proposal.find_signed_loss()? {
         replace_public_json_file(&get_accepted_loss_file(&cluster_file, plan.header.epoch), loss)?;
     }

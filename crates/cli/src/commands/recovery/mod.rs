@@ -2,15 +2,13 @@
 
 mod counter;
 mod export;
-mod history;
 mod install;
 mod plan;
 mod receipts;
-mod report;
 
 use self::export::{ExportArguments, export_report};
 use self::install::install_plan;
-use self::plan::{PlanArguments, plan_recovery};
+use self::plan::{PlanArguments, write_plan};
 use super::configuration::ProposalOptions;
 
 /// Restart a ledger that has lost too many nodes, with their disks, to commit anything
@@ -41,7 +39,7 @@ enum Command {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.command {
         Command::Export(arguments) => export_report(&arguments),
-        Command::Plan(arguments) => plan_recovery(&arguments),
+        Command::Plan(arguments) => write_plan(&arguments),
         Command::Install(options) => install_plan(&options),
     }
 }

@@ -79,39 +79,6 @@ async fn a_leader_that_omits_a_parent_is_named_and_the_acknowledged_entry_is_kep
     assert!(summary.contains(&acknowledged.get_tip().checkpoint.root.to_string()), "{summary}");
 }
 
-/// Nodes 4, 5 and 6 are lost. Node 1 led the view, and adds a block of the year 2200 to its report.
-#[tokio::test]
-async fn a_plan_refuses_an_uncertified_block_that_is_dated_ahead() {
-    let (directory, committee) = (tempfile::tempdir().unwrap(), build_committee(7, 1));
-    write_cluster_file(directory.path().join("cluster.toml"), committee.configuration()).unwrap();
-    let honest = Branch::new(committee).add_entries(&["acknowledged"]);
-    let misdated = honest.set_timestamp(7_258_118_400_000).add_entries(&["forged"]);
-    for (node_id, branch) in (0..).map(NodeId).zip([&honest, &misdated, &honest, &honest]) {
-        let path = directory.path().join(format!("{node_id}.report"));
-        write_report(&path, node_id, &derive_host_key(node_id), branch.replay_log());
-    }
-    let plan = |arguments: &str| {
-        fs::remove_file(directory.path().join("plan.json")).ok();
-        let edits = "--remove 4 --remove 5 --remove 6 --max-faulty 1 --rekey keys.toml";
-        let command = format!("recovery plan --cluster . --output plan.json {edits} {arguments}");
-        Invocation::new(&command).with_working_directory(directory.path())
-    };
-    let keygen =
-        "keygen node --cluster-dir new --node 1 --peer-address new:1 --client-address new:2";
-    let keys = Invocation::new(keygen).with_working_directory(directory.path()).run().await;
-    fs::write(directory.path().join("keys.toml"), keys.expect_exit_code(0).stdout).unwrap();
-
-    let all_reports = "0.report 1.report 2.report 3.report";
-    plan(all_reports).expect_error(1, "the reports [\"1.report\"] hold it").await;
-    plan(all_reports).expect_error(1, "Otherwise leave out those reports").await;
-    plan("0.report 1.report 2.report").expect_error(1, "too many survivors are faulty").await;
-    let accepted = format!("--accept-misdated-blocks {all_reports}");
-    for (arguments, kept) in [("0.report 2.report 3.report", &honest), (&accepted, &misdated)] {
-        let summary = plan(arguments).run().await.expect_exit_code(0).stdout;
-        assert!(summary.contains(&kept.get_tip().checkpoint.root.to_string()), "{summary}");
-    }
-}
-
 #[tokio::test]
 async fn no_tampering_gets_another_survivor_named_or_loses_a_receipt() {
     let mut cluster = TestCluster::start(7).await;

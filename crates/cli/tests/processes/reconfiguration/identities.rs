@@ -7,7 +7,7 @@ use std::sync::Arc;
 use nuvale_api::epoch_file::{extend_epoch_file, get_epoch_file, read_epochs};
 use nuvale_api::files::{read_json_file, read_key_file};
 use nuvale_client::ClientOptions;
-use nuvale_consensus::RebuiltChain;
+use nuvale_recovery::RebuiltChain;
 use nuvale_types::{
     ClientIdentity, ConfigurationChange, ConfigurationRecord, Epoch, MemberId, NodeId, OperatorId,
     OperatorSignature, Receipt, Salt, SigningKey, StreamHead, StreamId, StreamKey, Submission,
@@ -82,7 +82,7 @@ pub async fn reuse_member_id(cluster: &mut TestCluster) {
     }
     let mut configuration = epochs.current().configuration().clone();
     configuration.members.push(member);
-    let plan = RebuiltChain::new(&survivors).unwrap().build_plan(configuration);
+    let plan = RebuiltChain::from_logs(&survivors, &[]).unwrap().build_plan(configuration);
     let signatures = sign_as_operators(cluster, |id, key| plan.sign(id, key));
     let proof = plan.build_proof(epochs.current(), &signatures).unwrap();
     epochs.extend(Arc::new(proof)).unwrap();

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use nuvale_consensus::{RebuildError, RebuiltChain};
 use nuvale_execution::fixtures::Branch;
 use nuvale_execution::{CommittedState, FullBlock, LogRecord};
+use nuvale_recovery::{RebuildError, RebuiltChain};
 use nuvale_types::fixtures::*;
 use nuvale_types::*;
 
@@ -28,8 +28,6 @@ fn blocks_that_one_survivor_logged_without_a_certificate_are_kept() {
     let logs = [&short, &long, &build_branch(&[])];
     assert_eq!(rebuild_chain(&logs).unwrap().get_certified_size(), 2);
     assert_eq!(build_plan(&logs).header.prepared, long.get_tip());
-    let error = rebuild_chain(&[&long, &long]).unwrap_err();
-    assert_eq!(error, RebuildError::TooFewSurvivors { actual: 2, required: 3 });
 }
 
 #[test]
@@ -51,7 +49,7 @@ fn an_equivocation_is_resolved_only_if_one_branch_cannot_have_committed() {
 
     // The leader, node 1, is lost.
     let reports = [&left, &left, &right, &right].map(Branch::replay_log);
-    let error = RebuiltChain::new(&(2..).map(NodeId).zip(reports).collect()).unwrap_err();
+    let error = crate::rebuild_logs(&(2..).map(NodeId).zip(reports).collect(), &[]).unwrap_err();
     assert!(
         matches!(error, RebuildError::Ambiguous { leader_id: NodeId(1), height: Height(2), .. }),
         "{error}"

@@ -38,10 +38,6 @@ pub(super) fn derive_state(
     for (&node_id, survivor) in survivors {
         check_committed_chain(node_id, &survivor.state, highest, reported)?;
     }
-    let (actual, required) = (survivors.len(), get_min_survivor_count(highest.committee()));
-    if actual < required {
-        return Err(RebuildError::TooFewSurvivors { actual, required });
-    }
     check_epoch_is_open(survivors, highest, reported)?;
 
     let mut groups: Vec<Group> = Vec::new();
@@ -54,7 +50,8 @@ pub(super) fn derive_state(
             None => groups.push(Group { state, node_ids: vec![node_id] }),
         }
     }
-    let max_faulty_count = actual - required;
+    let max_faulty_count =
+        survivors.len().saturating_sub(get_min_survivor_count(highest.committee()));
     let group = select_group(groups, max_faulty_count)?;
     // A voter whose report does not reach the block is faulty, unless it has joined above that block.
     let is_witness = |id: &&NodeId| {
@@ -113,7 +110,6 @@ fn check_committed_chain(
 ) -> Result<(), RebuildError> {
     let (committee, tip) = (highest.committee(), state.tip());
     let epoch = committee.epoch();
-    committee.get_voter(node_id).map_err(|_| RebuildError::NotVoter { node_id, epoch })?;
     let known = highest.epochs().get_committee(state.committee().epoch());
     let has_same_epoch =
         known.is_ok_and(|known| known.genesis_block() == state.committee().genesis_block());

@@ -1,6 +1,5 @@
 //! C5 and C6: which chain a disaster recovery keeps, and who accepts its proof.
 
-mod block_times;
 mod certificates;
 mod exhaustive;
 mod false_reports;
@@ -12,11 +11,11 @@ mod stream_heads;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use nuvale_consensus::{RebuildError, RebuiltChain};
 use nuvale_execution::fixtures::Branch;
 use nuvale_execution::{ExecutedBlock, Recovered, SnapshotId, StreamTable};
+use nuvale_recovery::{RebuildError, RebuiltChain};
 use nuvale_types::fixtures::{build_committee, build_configuration, derive_operator_key};
-use nuvale_types::{BlockRef, EpochProof, NodeId, OperatorId, RecoveryPlan};
+use nuvale_types::{BlockRef, EpochProof, NodeId, OperatorId, RecoveryPlan, VerifiedCertificate};
 
 /// A chain of view 1, which node 1 leads, in a ledger of seven nodes.
 fn build_branch(payloads: &[&str]) -> Branch {
@@ -27,7 +26,16 @@ fn build_branch(payloads: &[&str]) -> Branch {
 fn rebuild_chain(
     reports: impl IntoIterator<Item = Recovered>,
 ) -> Result<RebuiltChain, RebuildError> {
-    RebuiltChain::new(&(0..).map(NodeId).zip(reports).collect())
+    rebuild_logs(&(0..).map(NodeId).zip(reports).collect(), &[])
+}
+
+/// Fails on a fork that neither the logs nor `certificates` decide.
+fn rebuild_logs(
+    logs: &BTreeMap<NodeId, Recovered>,
+    certificates: &[VerifiedCertificate],
+) -> Result<RebuiltChain, RebuildError> {
+    let chain = RebuiltChain::from_logs(logs, certificates)?;
+    chain.find_dropped_fork().cloned().map_or(Ok(chain), Err)
 }
 
 fn get_tip(chain: &RebuiltChain) -> BlockRef {

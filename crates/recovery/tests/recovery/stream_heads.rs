@@ -8,9 +8,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use nuvale_consensus::{RebuildError, RebuiltChain};
 use nuvale_execution::fixtures::{Branch, Tampering};
 use nuvale_execution::{ExecutedBlock, FullBlock, LogRecord, Recovered};
+use nuvale_recovery::RebuildError;
 use nuvale_types::fixtures::*;
 use nuvale_types::{Certificate, ControlRecord, Epoch, NodeId, Statement};
 use rayon::prelude::*;
@@ -115,7 +115,7 @@ impl History {
     }
 
     fn check_case(&self, survivors: &BTreeMap<NodeId, Recovered>, description: &str) -> Outcome {
-        match RebuiltChain::new(survivors) {
+        match crate::rebuild_logs(survivors, &[]) {
             Ok(chain) => {
                 assert_true_snapshot(&chain, &self.blocks, description);
                 Outcome::Planned

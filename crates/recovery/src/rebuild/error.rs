@@ -3,13 +3,6 @@ use nuvale_types::{Epoch, Height, NodeId, VerifyError, View};
 /// Why the survivors' reports do not determine a chain.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RebuildError {
-    #[error("node {node_id} is not a voting node of epoch {epoch}; leave it out")]
-    NotVoter { node_id: NodeId, epoch: Epoch },
-    #[error(
-        "there are {actual} survivors, expected at least {required}: the other nodes alone could \
-         have acknowledged entries that no survivor holds"
-    )]
-    TooFewSurvivors { actual: usize, required: usize },
     #[error(
         "the committed chain of node {0} conflicts with that of another survivor: the ledger has \
          forked, so more than max_faulty enclaves are broken"

@@ -9,7 +9,7 @@ use nuvale_types::{Digest, Header, NodeId, VerifiedCertificate, VerifyError};
 use super::certified::find_current_certificate;
 use super::reported_blocks::ReportedCopy;
 use super::{
-    Equivocation, RebuildError, ReportedBlocks, Survivors, get_lowest_threshold,
+    Equivocation, Fork, RebuildError, ReportedBlocks, Survivors, get_lowest_threshold,
     get_min_survivor_count,
 };
 
@@ -37,12 +37,8 @@ struct BlockTree<'report> {
     blocks: BTreeMap<Digest, HeldBlock>,
 }
 
-/// The survivors that report each block or a descendant.
-pub(super) type HoldersByDigest = BTreeMap<Digest, BTreeSet<NodeId>>;
-
-/// The selected blocks, highest first, the holders of all blocks, and the equivocation that a
-/// certificate has decided.
-type SelectedChain = (Vec<Arc<ExecutedBlock>>, HoldersByDigest, Option<Equivocation>);
+/// The selected blocks, highest first, and the fork that the logs alone do not decide.
+type SelectedChain = (Vec<Arc<ExecutedBlock>>, Option<Fork>);
 
 pub(super) fn select_chain(
     state: &CommittedState,
@@ -52,10 +48,9 @@ pub(super) fn select_chain(
 ) -> Result<SelectedChain, RebuildError> {
     let mut tree = BlockTree { state, reported, blocks: BTreeMap::new() };
     reported.iter_copies().try_for_each(|copies| tree.add_block(copies))?;
-    let (tip, resolved_equivocation) = tree.select_tip(survivors, certificates)?;
+    let (tip, fork) = tree.select_tip(survivors, certificates)?;
     let chain = tree.iter_chain(tip).map(|block| block.executed.clone()).collect();
-    let holders = tree.blocks.into_iter().map(|(digest, block)| (digest, block.holders)).collect();
-    Ok((chain, holders, resolved_equivocation))
+    Ok((chain, fork))
 }
 
 impl BlockTree<'_> {
@@ -114,7 +109,7 @@ impl BlockTree<'_> {
         &self,
         survivors: &Survivors,
         certificates: &[VerifiedCertificate],
-    ) -> Result<(Digest, Option<Equivocation>), RebuildError> {
+    ) -> Result<(Digest, Option<Fork>), RebuildError> {
         let committee = self.state.committee();
         // The base of a view with a view certificate extends all commits of earlier views (V5).
         let certified = find_current_certificate(self.state).map(|certificate| &certificate.header);
@@ -138,21 +133,28 @@ impl BlockTree<'_> {
                 committee.get_one_round_threshold() - get_lowest_threshold(committee) + 1;
             candidates.retain(|block| block.holders.len() >= min_holder_count);
         }
-        let mut resolved_equivocation = None;
+        let mut fork = None;
         if let Some([block, _]) = find_conflict(&candidates) {
             let &Header { view, height, .. } = block.get_header();
             let leader_id = committee.get_leader(view);
             // A plan may keep the keys of a node that has a report, so that leader gets an error.
             if !survivors.contains_key(&leader_id) {
                 candidates.retain(|block| !self.conflicts_with_certificate(block, certificates));
-                resolved_equivocation = Some(Equivocation { leader_id, view, height });
+                fork = Some(Fork::Resolved(Equivocation { leader_id, view, height }));
             }
         }
         if let Some(conflict) = find_conflict(&candidates) {
-            return Err(self.describe_conflict(conflict, survivors));
+            let error = self.describe_conflict(conflict, survivors);
+            if error.find_faulty_survivor().is_some() {
+                return Err(error);
+            }
+            // The next epoch then starts below both branches, so clients reject a receipt of either (C4).
+            let fork_height = conflict[0].get_header().height;
+            candidates.retain(|block| block.get_header().height < fork_height);
+            fork = Some(Fork::Dropped(error));
         }
         let tip = candidates.last().map_or(prepared, |tip| tip.executed.full_block.id.digest);
-        Ok((tip, resolved_equivocation))
+        Ok((tip, fork))
     }
 
     /// A block counts as its own ancestor.

@@ -1,28 +1,49 @@
 //! What a surviving node contributes to a disaster recovery: the end of its log, signed by its host.
 
-use std::fs;
-use std::path::Path;
+use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_api::files::create_file;
 use nuvale_execution::{CommittedState, FullBlock, Recovered};
-use nuvale_operator_rules::ReportKind;
-use nuvale_storage::MissingHistory;
 use nuvale_types::encoding::{decode, decode_prefix, encode};
 use nuvale_types::{
-    Block, Committee, Domain, EpochProof, LedgerId, NodeId, PublicKey, Signature, SigningKey,
+    Block, Committee, Domain, Epoch, EpochProof, Height, LedgerId, NodeId, PublicKey, Signature,
+    SigningKey, VerifyError,
 };
 
-/// Eight full pipeline windows of the largest blocks.
-const MAX_REPORT_BYTES: u64 = 4 << 30;
 /// One of these starts the report of a node that lacks history, and any other report starts with its
 /// `ReportKind`. The first precedes only positions, and the second also blocks.
 const MISSING_HISTORY_TAG: u8 = 3;
 const MISSING_BLOCKS_TAG: u8 = 4;
 /// Precedes all of those if the node's machine knows epochs that its log has not reached.
 const LATER_PROOFS_TAG: u8 = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+pub enum ReportKind {
+    /// The node's counter proves that the log has every block that the node has voted for.
+    Complete = 1,
+    /// A plan keeps the log's blocks, and concludes nothing from the absence of others.
+    Unproved = 2,
+}
+
+/// What a node has yet to fetch, or cannot read intact from either tier. The ranges may overlap.
+#[derive(Clone, Debug, Default)]
+pub struct MissingHistory {
+    pub positions: Vec<Range<u64>>,
+    /// A block without entries has no position, and catch-up and audits still need it.
+    pub blocks: Vec<Range<(Epoch, Height)>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReportError {
+    #[error("expected the output of `nuvale recovery export`")]
+    Malformed(#[source] VerifyError),
+    #[error("it is of another ledger, {0}")]
+    OtherLedger(LedgerId),
+    #[error(transparent)]
+    Invalid(#[from] VerifyError),
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Content {
@@ -64,6 +85,7 @@ struct ReportFile {
     signature: Signature,
 }
 
+#[derive(Clone, Debug)]
 pub struct SurvivorReport {
     pub kind: ReportKind,
     pub node_id: NodeId,
@@ -77,60 +99,49 @@ pub struct SurvivorReport {
 }
 
 impl SurvivorReport {
-    /// Creates a file that only its owner can read, because it has payloads.
-    pub fn write(
-        path: &Path,
-        kind: ReportKind,
-        node_id: NodeId,
-        host_key: &SigningKey,
-        recovered: &Recovered,
-        missing_history: &MissingHistory,
-        later_proofs: &[Arc<EpochProof>],
-    ) -> std::io::Result<()> {
+    /// `host_key` is the secret part of `self.host_key`.
+    pub fn sign_and_encode(&self, host_key: &SigningKey) -> Vec<u8> {
         let content = Content {
-            kind,
-            ledger_id: recovered.state.committee().ledger_id(),
-            node_id,
-            committed_state: recovered.state.encode(),
-            recent_blocks: recovered.recent_blocks.clone(),
-            full_blocks: recovered.uncommitted_blocks.clone(),
+            kind: self.kind,
+            ledger_id: self.recovered.state.committee().ledger_id(),
+            node_id: self.node_id,
+            committed_state: self.recovered.state.encode(),
+            recent_blocks: self.recovered.recent_blocks.clone(),
+            full_blocks: self.recovered.uncommitted_blocks.clone(),
         };
-        let prefix = Prefix(missing_history, later_proofs);
+        let prefix = Prefix(&self.missing_history, &self.later_proofs);
         let signature = host_key.sign(&content.encode_signed_bytes(&prefix));
-        let file = ReportFile { content, host_key: host_key.public_key(), signature };
-        create_file(path, 0o600, &encode(&(prefix, file)))
+        encode(&(prefix, ReportFile { content, host_key: self.host_key, signature }))
     }
 
-    /// Verifies the report's signature, epoch proofs and certificate.
-    pub fn read(path: &Path, genesis: &Committee) -> anyhow::Result<Self> {
-        let length = fs::metadata(path)?.len();
-        ensure!(
-            length <= MAX_REPORT_BYTES,
-            "it has {length} bytes, above the limit of {MAX_REPORT_BYTES}"
-        );
-        let (bytes, expectation) =
-            (fs::read(path)?, "expected the output of `nuvale recovery export`");
+    /// Verifies the report's signature, epoch proofs and certificate. Frees `bytes` before that, because
+    /// they can be several GiB.
+    pub fn decode(bytes: Vec<u8>, genesis: &Committee) -> Result<Self, ReportError> {
         let (mut missing_history, mut rest) = (MissingHistory::default(), &bytes[..]);
         let mut later_proofs = Vec::new();
         if let [LATER_PROOFS_TAG, tail @ ..] = rest {
             rest = tail;
-            later_proofs = decode_prefix(&mut rest).context(expectation)?;
+            later_proofs = decode_prefix(&mut rest).map_err(ReportError::Malformed)?;
         }
         if let [tag @ (MISSING_HISTORY_TAG | MISSING_BLOCKS_TAG), tail @ ..] = rest {
             rest = tail;
-            missing_history.positions = decode_prefix(&mut rest).context(expectation)?;
+            missing_history.positions = decode_prefix(&mut rest).map_err(ReportError::Malformed)?;
             if *tag == MISSING_BLOCKS_TAG {
-                missing_history.blocks = decode_prefix(&mut rest).context(expectation)?;
+                missing_history.blocks =
+                    decode_prefix(&mut rest).map_err(ReportError::Malformed)?;
             }
         }
-        let ReportFile { content, host_key, signature } = decode(rest).context(expectation)?;
+        let ReportFile { content, host_key, signature } =
+            decode(rest).map_err(ReportError::Malformed)?;
         drop(bytes);
         host_key.verify(
             &content.encode_signed_bytes(&Prefix(&missing_history, &later_proofs)),
             &signature,
         )?;
         let Content { kind, ledger_id, node_id, .. } = content;
-        ensure!(ledger_id == genesis.ledger_id(), "it is of another ledger, {ledger_id}");
+        if ledger_id != genesis.ledger_id() {
+            return Err(ReportError::OtherLedger(ledger_id));
+        }
         // An adopted snapshot has no certificate, and ends with its last block (J1).
         let tip = content.recent_blocks.last().map(|block| block.header.compute_ref());
         let state = &content.committed_state;

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use nuvale_consensus::{RebuildError, RebuiltChain};
 use nuvale_execution::fixtures::{Branch, Tampering};
 use nuvale_execution::{CommittedState, LogRecord, Recovered};
+use nuvale_recovery::RebuildError;
 use nuvale_types::encoding::encode;
 use nuvale_types::fixtures::*;
 use nuvale_types::merkle::Frontier;
@@ -29,10 +29,10 @@ fn a_report_that_omits_a_parent_cannot_displace_an_acknowledged_block() {
     let reports = [conflicting, tampered, acknowledged.clone(), acknowledged];
     let mut survivors: BTreeMap<_, _> = (0..).map(NodeId).zip(reports).collect();
 
-    let error = RebuiltChain::new(&survivors).unwrap_err();
+    let error = crate::rebuild_logs(&survivors, &[]).unwrap_err();
     assert_eq!(error.find_faulty_survivor(), Some(NodeId(1)), "{error}");
     survivors.remove(&NodeId(1));
-    let tip = get_tip(&RebuiltChain::new(&survivors).unwrap());
+    let tip = get_tip(&crate::rebuild_logs(&survivors, &[]).unwrap());
     assert_eq!(tip, build_branch(&["a", "acknowledged"]).get_tip());
 }
 
@@ -180,6 +180,6 @@ fn a_voter_whose_snapshot_is_above_the_certified_block_confirms_no_stream_heads(
         (NodeId(5), lagging.clone()),
         (NodeId(6), lagging),
     ]);
-    let error = RebuiltChain::new(&survivors).unwrap_err();
+    let error = crate::rebuild_logs(&survivors, &[]).unwrap_err();
     assert!(matches!(error, RebuildError::UnconfirmedStreamHeads { .. }), "{error}");
 }

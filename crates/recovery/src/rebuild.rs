@@ -8,7 +8,6 @@
 //! A survivor controls every field of its report. Only its epoch proofs, its certificate and the
 //! Merkle frontier that the certificate covers are verified when the report is decoded.
 
-mod block_times;
 mod certified;
 mod error;
 mod reported_blocks;
@@ -26,10 +25,8 @@ use nuvale_types::{
     VerifiedCertificate, View,
 };
 
-pub use self::block_times::MisdatedBlock;
 pub use self::error::RebuildError;
 use self::reported_blocks::ReportedBlocks;
-use self::uncertified::HoldersByDigest;
 
 /// Each survivor's report. Its `uncommitted_blocks` may also list the last committed blocks.
 type Survivors = BTreeMap<NodeId, Recovered>;
@@ -42,6 +39,13 @@ pub struct Equivocation {
     pub height: Height,
 }
 
+/// Two branches that may each have committed, by the survivors' logs.
+#[derive(Debug)]
+enum Fork {
+    Resolved(Equivocation),
+    Dropped(RebuildError),
+}
+
 /// The chain that contains every committed block of the survivors' newest epoch.
 #[derive(Debug)]
 pub struct RebuiltChain {
@@ -49,8 +53,7 @@ pub struct RebuiltChain {
     state: CommittedState,
     /// The rest of the chain, highest first.
     uncertified: Vec<Arc<ExecutedBlock>>,
-    holders: HoldersByDigest,
-    resolved_equivocation: Option<Equivocation>,
+    fork: Option<Fork>,
     reported: ReportedBlocks,
     committed_heights: BTreeMap<NodeId, (Epoch, Height)>,
 }
@@ -76,21 +79,19 @@ pub fn get_min_survivor_count(committee: &Committee) -> usize {
 }
 
 impl RebuiltChain {
+    /// `certificates`, from receipts and standby nodes, can decide a fork whose leader is not in `survivors`.
+    /// The result has every committed block only if enough of the logs are complete, and if
+    /// [`Self::find_dropped_fork`] is `None`. [`crate::plan_recovery`] checks both.
+    ///
     /// # Panics
     /// If `survivors` is empty.
-    pub fn new(survivors: &Survivors) -> Result<Self, RebuildError> {
-        Self::from_certificates(survivors, &[])
-    }
-
-    /// Like [`Self::new`], except that `certificates`, from receipts and standby nodes, can resolve
-    /// [`RebuildError::Ambiguous`] if the leader is not in `survivors`.
-    pub fn from_certificates(
+    pub fn from_logs(
         survivors: &Survivors,
         certificates: &[VerifiedCertificate],
     ) -> Result<Self, RebuildError> {
         let reported = ReportedBlocks::new(survivors)?;
         let state = certified::derive_state(survivors, &reported)?;
-        let (uncertified, holders, resolved_equivocation) =
+        let (uncertified, fork) =
             uncertified::select_chain(&state, survivors, &reported, certificates)?;
         // A true snapshot is of a committed block, which some survivor holds as one of its voters.
         certified::check_snapshots(survivors, |snapshot| {
@@ -101,17 +102,24 @@ impl RebuiltChain {
             (node_id, (state.committee().epoch(), state.tip().height))
         };
         let committed_heights = survivors.iter().map(get_height).collect();
-        Ok(Self { state, uncertified, holders, resolved_equivocation, reported, committed_heights })
+        Ok(Self { state, uncertified, fork, reported, committed_heights })
     }
 
-    /// The equivocation that only the `certificates` of [`Self::from_certificates`] have decided.
+    /// The equivocation that only the `certificates` of [`Self::from_logs`] have decided.
     pub fn find_resolved_equivocation(&self) -> Option<Equivocation> {
-        self.resolved_equivocation
+        let Some(Fork::Resolved(equivocation)) = self.fork else { return None };
+        Some(equivocation)
+    }
+
+    /// The fork before which the chain ends, although either branch may have committed.
+    pub fn find_dropped_fork(&self) -> Option<&RebuildError> {
+        let Some(Fork::Dropped(error)) = &self.fork else { return None };
+        Some(error)
     }
 
     /// Makes [`Self::list_carried_blocks`] serve a standby node like a survivor. Its `state` has no
     /// effect on the chain.
-    pub fn add_standby_node(&mut self, node_id: NodeId, state: &CommittedState) {
+    pub(crate) fn add_standby_node(&mut self, node_id: NodeId, state: &CommittedState) {
         self.committed_heights.insert(node_id, state.get_epoch_and_height());
     }
 

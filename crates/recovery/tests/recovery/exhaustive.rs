@@ -10,9 +10,9 @@
 
 use std::collections::BTreeMap;
 
-use nuvale_consensus::{RebuildError, RebuiltChain, get_min_survivor_count};
 use nuvale_execution::fixtures::{Branch, Tampering};
 use nuvale_execution::{LogRecord, Recovered};
+use nuvale_recovery::{RebuildError, RebuiltChain, get_min_survivor_count};
 use nuvale_types::fixtures::{build_certificate, build_committee};
 use nuvale_types::{Committee, Digest, Height, NodeId, VerifiedCertificate, View};
 use rayon::prelude::*;
@@ -213,7 +213,7 @@ impl Tree {
         logs.extend(case.faulty_ids.iter().map(|id| (*id, case.faulty_log)));
         let (mut outcome, description) = ("planned", &case.description);
         let chain = loop {
-            match RebuiltChain::new(&survivors) {
+            match crate::rebuild_logs(&survivors, &[]) {
                 Ok(chain) => break chain,
                 Err(RebuildError::Ambiguous { height, .. }) => {
                     // No execution need give a tampered report to an honest node.
@@ -263,8 +263,7 @@ impl Tree {
             .filter(|it| self.branches[*it].get_tip().height == fork_height)
         {
             let certificates = [self.certificates[&block].clone()];
-            let chain =
-                RebuiltChain::from_certificates(survivors, &certificates).expect(&case.description);
+            let chain = crate::rebuild_logs(survivors, &certificates).expect(&case.description);
             assert_eq!(chain.find_resolved_equivocation().map(|it| it.leader_id), Some(LEADER));
             let branch =
                 iter_indexes(case.acknowledged).filter(|it| self.chains[*it] & 1 << block != 0);
@@ -356,7 +355,7 @@ fn a_certificate_does_not_hide_the_equivocation_of_a_surviving_leader() {
         let log = logs.iter().find(|log| log.held == tree.chains[B] | tree.chains[X]).unwrap();
         let node_ids = (LEADER.0..).map(NodeId).take(get_min_survivor_count(&tree.committee));
         let survivors = node_ids.map(|id| (id, log.report.clone())).collect();
-        let result = RebuiltChain::from_certificates(&survivors, &[tree.certificates[&X].clone()]);
+        let result = crate::rebuild_logs(&survivors, &[tree.certificates[&X].clone()]);
         assert!(matches!(result, Err(RebuildError::Ambiguous { leader_id: LEADER, .. })));
     }
 }

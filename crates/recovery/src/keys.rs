@@ -1,0 +1,43 @@
+//! C5: which keys the configuration of a plan may keep.
+
+use std::collections::BTreeMap;
+
+use nuvale_types::{Configuration, NodeId};
+
+use crate::{Refusal, ReportKind};
+
+/// `next` may keep the keys of a voting node only if its report is complete. Any other may have lost state,
+/// and then cannot vote for a first commit with its old keys (R3).
+pub(crate) fn check_retired_keys(
+    current: &Configuration,
+    next: &Configuration,
+    kinds: &BTreeMap<NodeId, ReportKind>,
+) -> Result<(), Refusal> {
+    for old in &current.nodes {
+        let cause = match kinds.get(&old.id) {
+            Some(ReportKind::Complete) => continue,
+            Some(ReportKind::Unproved) => "has no counter that proves its log complete",
+            None => "has no report",
+        };
+        let mut nodes = next.iter_all_nodes();
+        if nodes.any(|node| node.enclave_key == old.enclave_key || node.host_key == old.host_key) {
+            return Err(Refusal::KeptKeys { node_id: old.id, cause });
+        }
+    }
+    Ok(())
+}
+
+/// A node with lost state votes only after a commit (R3), so `next` needs a quorum without the standby
+/// nodes that keep their enclave keys and have no complete report.
+pub(crate) fn check_promoted_counters(
+    current: &Configuration,
+    next: &Configuration,
+    kinds: &BTreeMap<NodeId, ReportKind>,
+) -> Result<(), Refusal> {
+    let mut unconfirmed = next.nodes.iter().filter(|node| {
+        current.standby_nodes.iter().any(|old| old.enclave_key == node.enclave_key)
+            && kinds.get(&node.id) != Some(&ReportKind::Complete)
+    });
+    let spare_count = next.nodes.len().saturating_sub(next.get_quorums().quorum);
+    unconfirmed.nth(spare_count).map_or(Ok(()), |node| Err(Refusal::UnconfirmedCounter(node.id)))
+}

@@ -1,0 +1,212 @@
+//! C6: the plan that ends an epoch. It keeps every acknowledged entry, or its signed header says that the
+//! reports do not prove that.
+
+use std::ops::Range;
+
+use nuvale_execution::SnapshotId;
+use nuvale_types::{
+    Configuration, Epoch, EpochChain, Height, NodeId, RecoveryPlan, VerifiedCertificate,
+};
+
+use crate::keys::{check_promoted_counters, check_retired_keys};
+use crate::lost_history::find_lost_history;
+use crate::survivors::Survivors;
+use crate::{
+    CarriedBlocks, EditError, Equivocation, RebuiltChain, Refusal, SurvivorReport, UnprovedTail,
+    extend_epochs,
+};
+
+/// An input with the name that refusals give it, such as its path.
+#[derive(Clone, Debug)]
+pub struct Named<Value> {
+    pub name: String,
+    pub value: Value,
+}
+
+pub struct PlanOptions<'caller> {
+    /// The epochs that the operator has saved, and those that the receipts prove.
+    pub known_epochs: EpochChain,
+    /// Derives the next configuration from that of the epoch that the plan ends.
+    pub edit_configuration: &'caller dyn Fn(&Configuration) -> Result<Configuration, EditError>,
+    /// Permits a plan whose nodes all lack some blocks of its chain. Operators sign which.
+    pub accepts_lost_history: bool,
+    /// Permits a plan that may drop acknowledged entries. Operators sign that it may.
+    pub accepts_unproved_tail: bool,
+}
+
+#[derive(Debug)]
+pub struct Plan {
+    pub recovery: RecoveryPlan,
+    /// Its epochs end with the one that `recovery` ends.
+    pub chain: RebuiltChain,
+    pub carried: CarriedBlocks,
+    pub snapshot_id: SnapshotId,
+    pub lost_blocks: Vec<Range<(Epoch, Height)>>,
+    /// How many of the complete reports may be false. `None` if the tail is unproved.
+    pub spare_report_count: Option<usize>,
+    pub next_step: NextStep,
+    pub warnings: Vec<Warning>,
+}
+
+/// What operators do after they have installed a plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NextStep {
+    /// The plan has the requested configuration.
+    StartNodes,
+    /// The plan completes a pending change (C2). Enough of its voters survive to start and end its epoch.
+    RecoverAgain,
+    /// The plan completes a pending change with too few survivors. A plan from the same reports ends its epoch.
+    PlanAgain,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Warning {
+    #[error(
+        "node {} proposed two blocks at height {} of view {}, so treat it as compromised; the plan \
+         keeps the block that a certificate commits", .0.leader_id, .0.height, .0.view
+    )]
+    Equivocation(Equivocation),
+    #[error("acknowledged entries may be lost: {0}")]
+    UnprovedTail(UnprovedTail),
+    #[error("{0}")]
+    LostHistory(String),
+}
+
+/// The result depends only on the arguments, so every operator gets the same plan.
+///
+/// # Panics
+/// If `reports` is empty.
+pub fn plan_recovery(
+    reports: &[Named<SurvivorReport>],
+    receipts: &[Named<VerifiedCertificate>],
+    options: &PlanOptions<'_>,
+) -> Result<Plan, Refusal> {
+    let survivors = Survivors::new(reports, receipts)?;
+    let mut known_epochs = options.known_epochs.clone();
+    extend_epochs(&mut known_epochs, reports)?;
+    let mut chain = survivors.rebuild_chain()?;
+    let mut spare_count = survivors.count_spare_logs(chain.epochs().current());
+    let mut causes = Vec::from_iter(chain.find_dropped_fork().cloned().map(UnprovedTail::Fork));
+    let mut warnings =
+        Vec::from_iter(chain.find_resolved_equivocation().map(Warning::Equivocation));
+    let reported = chain.epochs().current().configuration().clone();
+
+    let pending = find_pending_change(&chain, &survivors)?;
+    let next_step = match &pending {
+        None => NextStep::StartNodes,
+        Some((_, Ok(_))) => NextStep::RecoverAgain,
+        Some((_, Err(shortage))) => {
+            // The lost voters of the next epoch may have acknowledged entries that no report shows.
+            if !options.accepts_unproved_tail {
+                return Err(Refusal::UnprovedTail(shortage.clone()));
+            }
+            let epoch = chain.epochs().current().epoch();
+            match known_epochs.find_recovery_proof(epoch) {
+                None => NextStep::PlanAgain,
+                Some(proof) if chain.apply_recovery_proof(proof) => {
+                    spare_count = Err(shortage.clone());
+                    NextStep::StartNodes
+                }
+                Some(_) => return Err(Refusal::OtherChain(epoch.next())),
+            }
+        }
+    };
+    survivors.check_reported_certificates(&chain)?;
+    causes.extend(
+        spare_count.clone().err().into_iter().chain(survivors.list_voided_receipts(&chain)),
+    );
+    if let Some(cause) = causes.first().filter(|_| !options.accepts_unproved_tail) {
+        return Err(Refusal::UnprovedTail(cause.clone()));
+    }
+
+    let next = match pending.filter(|_| next_step != NextStep::StartNodes) {
+        Some((configuration, _)) => configuration,
+        None => select_configuration(&reported, &chain, &survivors, options)?,
+    };
+    let mut recovery = chain.build_plan(next.clone());
+    if !causes.is_empty() {
+        recovery.mark_unproved_tail();
+    }
+    check_known_epochs(&recovery, &known_epochs)?;
+    let snapshot_id = chain.compute_snapshot_id(&recovery.validate(chain.epochs().current())?);
+    let spare_report_count = spare_count.ok().filter(|_| causes.is_empty());
+    warnings.extend(causes.into_iter().map(Warning::UnprovedTail));
+
+    let (carried, mut lost_blocks) = (chain.list_carried_blocks(), Vec::new());
+    // Otherwise the second plan selects the nodes that remain.
+    if next_step != NextStep::PlanAgain {
+        let lagging_ids = &carried.lagging_survivors;
+        check_chain_holders(&survivors, &next, lagging_ids)?;
+        if let Some(loss) = find_lost_history(&survivors, &next, lagging_ids, &recovery.header) {
+            if !options.accepts_lost_history {
+                return Err(Refusal::LostHistory(loss.description));
+            }
+            warnings.push(Warning::LostHistory(loss.description));
+            lost_blocks = loss.blocks;
+        }
+    }
+    Ok(Plan {
+        recovery,
+        chain,
+        carried,
+        snapshot_id,
+        lost_blocks,
+        spare_report_count,
+        next_step,
+        warnings,
+    })
+}
+
+/// The configuration that the chain's record starts, and the spare logs among its voters.
+type PendingChange = (Configuration, Result<usize, UnprovedTail>);
+
+fn find_pending_change(
+    chain: &RebuiltChain,
+    survivors: &Survivors<'_>,
+) -> Result<Option<PendingChange>, Refusal> {
+    let Some(record) = chain.find_pending_record() else { return Ok(None) };
+    let configuration = record.change.configuration.clone();
+    let successor = chain.build_plan(configuration.clone()).validate(chain.epochs().current())?;
+    Ok(Some((configuration, survivors.count_spare_logs(&successor))))
+}
+
+/// `reported` precedes the chain's configuration if an installed plan has completed a change.
+fn select_configuration(
+    reported: &Configuration,
+    chain: &RebuiltChain,
+    survivors: &Survivors<'_>,
+    options: &PlanOptions<'_>,
+) -> Result<Configuration, Refusal> {
+    let (current, kinds) = (chain.epochs().current().configuration(), survivors.list_kinds());
+    let next = (options.edit_configuration)(current).map_err(Refusal::InvalidEdit)?;
+    // A node that the completed change removed may return with its keys.
+    for earlier in [reported, current] {
+        check_retired_keys(earlier, &next, &kinds)?;
+        check_promoted_counters(earlier, &next, &kinds)?;
+    }
+    Ok(next)
+}
+
+/// A plan for an epoch that has ended must start the same successor.
+fn check_known_epochs(plan: &RecoveryPlan, known_epochs: &EpochChain) -> Result<(), Refusal> {
+    match known_epochs.get_committee(plan.header.epoch.next()) {
+        Ok(known) if known.genesis_block().checkpoint != plan.header.checkpoint => {
+            Err(Refusal::ConflictingEpoch(known.epoch()))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// A node that the plan removes cannot start, so it gives no other node its blocks or a snapshot.
+fn check_chain_holders(
+    survivors: &Survivors<'_>,
+    next: &Configuration,
+    lagging_ids: &[NodeId],
+) -> Result<(), Refusal> {
+    let holder_ids = survivors.reports.keys().filter(|node_id| !lagging_ids.contains(node_id));
+    let holder_ids = Vec::from_iter(holder_ids.map(|node_id| node_id.0));
+    match next.iter_all_nodes().any(|node| holder_ids.contains(&node.id.0)) {
+        true => Ok(()),
+        false => Err(Refusal::NoChainHolder(holder_ids)),
+    }
+}
