@@ -16,6 +16,10 @@ impl BlockTime {
     pub fn from_timestamp_ms(timestamp_ms: u64) -> Self {
         Self(SystemTime::UNIX_EPOCH + Duration::from_millis(timestamp_ms.min(MAX_TIMESTAMP_MS)))
     }
+
+    pub fn get_timestamp_ms(self) -> u64 {
+        self.0.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+    }
 }
 
 impl From<BlockTime> for SystemTime {

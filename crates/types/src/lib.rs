@@ -7,11 +7,13 @@
 mod batch;
 mod block;
 mod block_time;
+mod block_time_calculator;
 mod certificate;
 mod close;
 mod committee;
 mod configuration;
 mod copy_count;
+mod cutoff;
 mod digest;
 pub mod encoding;
 mod epoch;
@@ -39,6 +41,7 @@ mod votes;
 pub use batch::{Batch, BatchHeader, ControlRecord, RejoinRecord, VerifiedBatch};
 pub use block::{Block, BlockId, BlockRef, Checkpoint, Header, VoteProof};
 pub use block_time::BlockTime;
+pub use block_time_calculator::{BlockTimeCalculator, DatedBlock};
 pub use certificate::{Certificate, CommitPath, Justification, NodeSignature, VerifiedCertificate};
 pub use close::CloseRecord;
 pub use committee::Committee;
@@ -47,6 +50,7 @@ pub use configuration::{
     NodeIdentity, validate_address,
 };
 pub use copy_count::count_independent_copies;
+pub use cutoff::{Cutoff, CutoffProof};
 pub use digest::{Digest, Domain, LedgerId};
 pub use epoch::{
     ConfigurationChange, ConfigurationRecord, EpochChain, EpochProof, OperatorSignature,

@@ -1,0 +1,106 @@
+//! T5: proof of the ledger's size at a time.
+
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+
+use crate::votes::check_order;
+use crate::{
+    BlockTime, Checkpoint, Committee, Domain, Epoch, EpochChain, NodeSignature, Position,
+    VerifyError,
+};
+
+/// The shortest prefix of the ledger that has every entry with a block time before `time`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cutoff {
+    pub time: BlockTime,
+    pub checkpoint: Checkpoint,
+}
+
+impl Cutoff {
+    /// Whether the entry at `position` is before the cutoff.
+    pub fn includes(&self, position: Position) -> bool {
+        position.0 < self.checkpoint.size
+    }
+
+    /// What a voting node of `committee` signs with its host key, once the time is closed (T4).
+    pub fn encode_signed_bytes(&self, committee: &Committee) -> Vec<u8> {
+        let time_ms = self.time.get_timestamp_ms();
+        Domain::Cutoff.encode(&(committee.ledger_id(), committee.epoch(), time_ms, self.checkpoint))
+    }
+
+    pub fn verify_signature(
+        &self,
+        committee: &Committee,
+        signed: &NodeSignature,
+    ) -> Result<(), VerifyError> {
+        let host_key = &committee.get_voter(signed.node_id)?.host_key;
+        host_key.verify(&self.encode_signed_bytes(committee), &signed.signature)
+    }
+}
+
+/// A cutoff with the signatures of more than `max_faulty` voting nodes of `epoch`. It verifies offline
+/// against the genesis configuration and the epoch proofs up to `epoch`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "CutoffProofFields", into = "CutoffProofFields")]
+pub struct CutoffProof {
+    pub cutoff: Cutoff,
+    pub epoch: Epoch,
+    /// In ascending order of node ID.
+    pub signatures: Vec<NodeSignature>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CutoffProofFields {
+    cutoff: BlockTime,
+    checkpoint: Checkpoint,
+    epoch: Epoch,
+    signatures: Vec<NodeSignature>,
+    /// Not part of the proof. The SDK's verifier checks them.
+    #[serde(default, rename = "epoch_proofs", skip_serializing)]
+    _epoch_proofs: IgnoredAny,
+}
+
+impl TryFrom<CutoffProofFields> for CutoffProof {
+    type Error = VerifyError;
+
+    fn try_from(fields: CutoffProofFields) -> Result<Self, VerifyError> {
+        let CutoffProofFields { cutoff: time, checkpoint, epoch, signatures, .. } = fields;
+        if time != BlockTime::from_timestamp_ms(time.get_timestamp_ms()) {
+            return Err(VerifyError::Malformed("`cutoff` is not a whole millisecond".into()));
+        }
+        Ok(Self { cutoff: Cutoff { time, checkpoint }, epoch, signatures })
+    }
+}
+
+impl From<CutoffProof> for CutoffProofFields {
+    fn from(proof: CutoffProof) -> Self {
+        let CutoffProof { cutoff: Cutoff { time, checkpoint }, epoch, signatures } = proof;
+        Self { cutoff: time, checkpoint, epoch, signatures, _epoch_proofs: IgnoredAny }
+    }
+}
+
+impl CutoffProof {
+    pub fn verify(&self, epochs: &EpochChain) -> Result<Cutoff, VerifyError> {
+        let committee = epochs.get_committee(self.epoch)?;
+        let (actual, required) = (self.signatures.len(), committee.quorums().max_faulty + 1);
+        if actual < required {
+            return Err(VerifyError::WrongSignatureCount { actual, required });
+        }
+        check_order(&self.signatures)?;
+        self.signatures.iter().try_for_each(|it| self.cutoff.verify_signature(committee, it))?;
+        self.check_epoch_end(epochs).map(|()| self.cutoff)
+    }
+
+    /// Like C4, so that retired keys prove nothing beyond their epoch. No header precedes a closed time (T2).
+    fn check_epoch_end(&self, epochs: &EpochChain) -> Result<(), VerifyError> {
+        let Ok(next) = epochs.get_committee(self.epoch.next()) else { return Ok(()) };
+        let (Cutoff { time, checkpoint }, end) = (self.cutoff, next.genesis_block().checkpoint);
+        let end_time = epochs.proofs()[self.epoch.0 as usize].certificate.get_time();
+        let is_within_epoch = (checkpoint.size < end.size || checkpoint == end)
+            && end_time.is_none_or(|end_time| time <= end_time);
+        is_within_epoch.then_some(()).ok_or(VerifyError::InvalidEpochChange(
+            "the cutoff lies beyond the end of the epoch that signed it",
+        ))
+    }
+}
