@@ -51,6 +51,7 @@ impl CommittedState {
             checkpoint: parent.map_or(self.tip.checkpoint, |parent| parent.checkpoint),
             appended: Vec::new(),
             seal: parent.and_then(|parent| parent.seal.clone()),
+            close_state: parent.map_or(self.close_state, |parent| parent.close_state),
             useless_batch_index: None,
             parent_hashes: Vec::new(),
             frontier: parent.map_or(&self.frontier, |parent| &parent.frontier).clone(),
@@ -97,8 +98,15 @@ impl BlockBuilder<'_> {
             }
             return effect;
         }
-        let Execution { appended, frontier, seal, useless_batch_index, parent_hashes, .. } =
-            &mut self.execution;
+        let Execution {
+            appended,
+            frontier,
+            seal,
+            close_state,
+            useless_batch_index,
+            parent_hashes,
+            ..
+        } = &mut self.execution;
         for appended in &appended[first_index..] {
             for leaf_hash in batch.submissions()[appended.submission_index].leaf_hashes() {
                 frontier.push_subtree(0, *leaf_hash, |subtree, hash| {
@@ -107,6 +115,9 @@ impl BlockBuilder<'_> {
             }
         }
         if seal.is_none() {
+            if let Some(until_ms) = batch.find_close_time_ms(self.state.committee()) {
+                close_state.apply_close(until_ms, frontier.size());
+            }
             *seal = try_seal(frontier, batch);
         }
         if !effect.is_useful() {

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use nuvale_types::encoding::{decode, encode};
+use nuvale_types::encoding::{decode_prefix, encode};
 use nuvale_types::merkle::Frontier;
 use nuvale_types::{
     BlockRef, Certificate, Committee, Epoch, EpochChain, EpochProof, Height, MemberId, StreamHead,
     StreamKey, VerifiedCertificate, VerifyError,
 };
 
-use crate::ExecutedBlock;
+use crate::{CloseState, ExecutedBlock, Execution};
 
 /// Blocks that one certificate newly commits, lowest first. `blocks` is empty only for the first
 /// certificate of an epoch, if that commits the genesis block.
@@ -85,8 +85,10 @@ pub struct CommittedState {
     pub(crate) tip: BlockRef,
     pub(crate) frontier: Frontier,
     pub(crate) streams: StreamTable,
+    pub(crate) close_state: CloseState,
 }
 
+/// [`CloseState::encode_suffix`] follows it.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct EncodedState {
     epoch_proofs: Vec<Arc<EpochProof>>,
@@ -104,6 +106,7 @@ impl CommittedState {
             certificate: None,
             frontier: Frontier::default(),
             streams: StreamTable::default(),
+            close_state: CloseState::default(),
         }
     }
 
@@ -114,11 +117,13 @@ impl CommittedState {
         tip: BlockRef,
         frontier: Frontier,
         heads: Vec<(StreamKey, StreamHead)>,
+        close_state: CloseState,
     ) -> Result<Self, VerifyError> {
         let genesis = Committee::clone(epochs.get_committee(Epoch(0))?);
         let proofs = epochs.proofs().iter().take(epoch.0 as usize).cloned().collect();
         let state = EncodedState { epoch_proofs: Vec::new(), certificate: None, frontier, heads };
-        Self::decode_with_tip(genesis, proofs, &encode(&state), Some(tip))
+        let state = Self::decode_with_tip(genesis, proofs, &encode(&state), Some(tip))?;
+        Ok(Self { close_state, ..state })
     }
 
     pub fn epochs(&self) -> &EpochChain {
@@ -153,6 +158,10 @@ impl CommittedState {
         &self.streams
     }
 
+    pub fn close_state(&self) -> CloseState {
+        self.close_state
+    }
+
     /// Applies a commit whose blocks extend the tip, and enters the next epoch if they seal this one.
     pub fn apply_commit(&mut self, commit: &Commit) {
         let mut digest = self.tip.digest;
@@ -170,6 +179,7 @@ impl CommittedState {
 
         let Some(last) = commit.blocks.last() else { return };
         self.frontier.clone_from(&last.execution.frontier);
+        self.close_state = last.execution.close_state;
         if let Some(proof) = commit.build_epoch_proof() {
             self.epochs
                 .extend(Arc::new(proof))
@@ -186,6 +196,7 @@ impl CommittedState {
         if let Some(last) = blocks.last() {
             self.tip = last.full_block.block.header.compute_ref();
             self.frontier.clone_from(&last.execution.frontier);
+            self.close_state = last.execution.close_state;
         }
         Self { certificate: None, ..self }
     }
@@ -193,15 +204,15 @@ impl CommittedState {
     /// Applies the combined execution of the blocks up to `tip`.
     pub(crate) fn advance_tip(
         &mut self,
-        changed_heads: impl IntoIterator<Item = (StreamKey, StreamHead)>,
-        frontier: Frontier,
+        execution: Execution,
         tip: BlockRef,
         certificate: Option<VerifiedCertificate>,
     ) {
-        for (stream, head) in changed_heads {
+        for (stream, head) in execution.changed_heads {
             self.streams.set_head(stream, head);
         }
-        (self.tip, self.frontier, self.certificate) = (tip, frontier, certificate);
+        (self.frontier, self.close_state) = (execution.frontier, execution.close_state);
+        (self.tip, self.certificate) = (tip, certificate);
     }
 
     /// A copy with only the heads of `streams`, the stream counts of their members, and the other
@@ -222,6 +233,7 @@ impl CommittedState {
             tip: self.tip,
             frontier: self.frontier.clone(),
             streams: table,
+            close_state: self.close_state,
         }
     }
 
@@ -239,7 +251,7 @@ impl CommittedState {
 
     /// Has only `epoch_proofs`, so [`CommittedState::decode_with_tip`] needs the earlier ones.
     pub fn encode_with_proofs(&self, epoch_proofs: &[Arc<EpochProof>]) -> Vec<u8> {
-        encode(&EncodedState {
+        let mut bytes = encode(&EncodedState {
             epoch_proofs: epoch_proofs.to_vec(),
             certificate: self
                 .certificate
@@ -247,7 +259,9 @@ impl CommittedState {
                 .map(|certificate| certificate.as_shared().clone()),
             frontier: self.frontier.clone(),
             heads: self.streams.list_sorted_heads(),
-        })
+        });
+        bytes.extend(self.close_state.encode_suffix());
+        bytes
     }
 
     /// The inverse of [`CommittedState::encode`]. Verifies the epoch proofs and the certificate.
@@ -260,11 +274,12 @@ impl CommittedState {
     pub fn decode_with_tip(
         genesis: Committee,
         earlier_proofs: Vec<Arc<EpochProof>>,
-        bytes: &[u8],
+        mut bytes: &[u8],
         tip: Option<BlockRef>,
     ) -> Result<Self, VerifyError> {
-        let encoded: EncodedState = decode(bytes)?;
-        let mut state = Self::new(genesis);
+        let encoded: EncodedState = decode_prefix(&mut bytes)?;
+        let mut state =
+            Self { close_state: CloseState::decode_suffix(bytes)?, ..Self::new(genesis) };
         for proof in earlier_proofs.into_iter().chain(encoded.epoch_proofs) {
             state.epochs.extend(proof)?;
         }

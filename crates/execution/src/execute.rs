@@ -76,6 +76,8 @@ pub struct Execution {
     pub appended: Vec<AppendedSubmission>,
     /// Set if this block or an ancestor appended a configuration record.
     pub seal: Option<Arc<Seal>>,
+    /// T2: after this block.
+    pub close_state: crate::CloseState,
     /// The index of the first batch that is not [useful](crate::BatchEffect::is_useful).
     pub useless_batch_index: Option<usize>,
     /// The Merkle nodes that the appended entries complete, in that order.

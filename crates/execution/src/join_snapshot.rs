@@ -7,8 +7,8 @@ use nuvale_types::encoding::{decode, decode_prefix, encode, encode_into};
 use nuvale_types::{Block, BlockRef, Committee, Digest, Domain, Epoch, Height, VerifyError};
 
 use crate::{
-    CommittedState, RECENT_BLOCK_COUNT, Recovered, StreamTable, check_justification_kind,
-    verify_block_signatures,
+    CloseState, CommittedState, RECENT_BLOCK_COUNT, Recovered, StreamTable,
+    check_justification_kind, verify_block_signatures,
 };
 
 /// No signature covers the tip of a snapshot without blocks, so this prevents overflows of its height.
@@ -20,20 +20,27 @@ pub struct SnapshotId {
     pub epoch: Epoch,
     pub height: Height,
     pub size: u64,
-    /// Covers the block and the stream heads, which no certificate covers.
+    /// Covers the block, and the stream heads and the close state, which no certificate covers.
     pub digest: Digest,
 }
 
 impl SnapshotId {
-    pub fn compute(epoch: Epoch, tip: BlockRef, streams: &StreamTable) -> Self {
-        let digest = Domain::Snapshot.hash(&(tip, streams.list_sorted_heads()));
+    pub fn compute(
+        epoch: Epoch,
+        tip: BlockRef,
+        streams: &StreamTable,
+        close_state: CloseState,
+    ) -> Self {
+        let mut bytes = Domain::Snapshot.encode(&(tip, streams.list_sorted_heads()));
+        bytes.extend(close_state.encode_suffix());
+        let digest = Digest::hash_parts(&[&bytes]);
         Self { epoch, height: tip.height, size: tip.checkpoint.size, digest }
     }
 }
 
 impl CommittedState {
     pub fn compute_snapshot_id(&self) -> SnapshotId {
-        SnapshotId::compute(self.committee().epoch(), self.tip, &self.streams)
+        SnapshotId::compute(self.committee().epoch(), self.tip, &self.streams, self.close_state)
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod attachment;
 mod block_builder;
+mod close_state;
 mod committed;
 mod encoding;
 mod execute;
@@ -15,6 +16,7 @@ mod validate;
 
 pub use attachment::Attachment;
 pub use block_builder::{BatchEffect, BlockBuilder};
+pub use close_state::CloseState;
 pub use committed::{Commit, CommittedState, StreamTable};
 pub use execute::{AppendedSubmission, ExecutedBlock, Execution, FullBlock, Seal};
 pub use join_snapshot::{JoinSnapshot, SnapshotId};

@@ -1,7 +1,7 @@
 //! Rule S2: what makes a block valid, for the replica, the replay, the audit and the rebuild (C6).
 //!
 //! There are two sets of rules. [`validate_block`] binds every block, committed history included,
-//! so it can never gain a rule: a ledger that an earlier version wrote must pass it.
+//! so it can gain only a rule that every ledger of an earlier version passes.
 //! [`check_vote_rules`] binds only the blocks that a node is about to vote for, and new rules go
 //! there.
 //!
@@ -84,6 +84,7 @@ pub fn validate_executed_block(
     if execution.checkpoint != header.checkpoint {
         return Err(VerifyError::InvalidBlock("execution does not give the header's checkpoint"));
     }
+    execution.close_state.check_header(header)?;
     Ok(Arc::new(ExecutedBlock { full_block, execution }))
 }
 

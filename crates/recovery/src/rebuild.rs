@@ -202,7 +202,9 @@ impl RebuiltChain {
     pub fn compute_snapshot_id(&self, next: &Committee) -> SnapshotId {
         let mut streams = self.state.streams().clone();
         self.uncertified.iter().rev().for_each(|block| streams.apply_block(block));
-        SnapshotId::compute(next.epoch(), next.genesis_block(), &streams)
+        let close_state = self.uncertified.first().map(|tip| tip.execution.close_state);
+        let close_state = close_state.unwrap_or(self.state.close_state());
+        SnapshotId::compute(next.epoch(), next.genesis_block(), &streams, close_state)
     }
 
     fn get_tip(&self) -> BlockRef {

@@ -38,6 +38,11 @@ impl FormatVersion {
     pub fn is_supported(self) -> bool {
         (Self::V1..=Self::LATEST).contains(&self)
     }
+
+    /// T3: whether the blocks before the ledger's first close record have the times of releases before 0.8.0.
+    pub fn may_have_legacy_block_times(self) -> bool {
+        self == Self::V1
+    }
 }
 
 impl Default for FormatVersion {

@@ -8,7 +8,7 @@ use nuvale_types::merkle::Frontier;
 use nuvale_types::{Block, BlockRef, Digest, Header, Height, Justification, StreamHead, StreamKey};
 
 use super::{LogRecord, RECENT_BLOCK_COUNT, Replay};
-use crate::{Execution, FullBlock};
+use crate::FullBlock;
 
 /// The effect of the first blocks of some records, provided that each stream's first submission in
 /// them continues it. The later records commit those blocks.
@@ -104,9 +104,8 @@ impl Replay {
         for (level, hash) in forecast.subtrees {
             execution.frontier.push_subtree(level, hash, |_, _| {});
         }
-        let Execution { changed_heads, frontier, .. } = execution;
-        let heads = changed_heads.into_iter().chain(forecast.end_heads);
-        self.state.advance_tip(heads, frontier, forecast.last_block, None);
+        execution.changed_heads.extend(forecast.end_heads);
+        self.state.advance_tip(execution, forecast.last_block, None);
         let lowest_height = Height(forecast.last_block.height.0.saturating_sub(RECENT_BLOCK_COUNT));
         let retained = part.recent_blocks.range((lowest_height, Digest::ZERO)..);
         self.recent_blocks = forecast.recent_blocks;

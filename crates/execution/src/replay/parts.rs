@@ -1,6 +1,6 @@
 //! Splits a replay into parts that can run on different threads.
 //!
-//! Only the stream heads and the Merkle frontier carry over from one block to the next, and a
+//! Only the stream heads, the close state and the Merkle frontier carry over from one block to the next, and a
 //! [`Forecast`] has most of their changes ready: see `journal/audit.md`.
 
 use std::sync::Arc;
@@ -80,12 +80,7 @@ impl Replay {
         if execution.seal.is_some() || execution.checkpoint != target.checkpoint {
             return None;
         }
-        self.state.advance_tip(
-            execution.changed_heads,
-            execution.frontier,
-            target,
-            Some(certificate),
-        );
+        self.state.advance_tip(execution, target, Some(certificate));
         self.prune_blocks(false);
         Some(())
     }

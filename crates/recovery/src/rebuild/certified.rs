@@ -45,7 +45,10 @@ pub(super) fn derive_state(
         let Some(state) = advance_state(node_id, survivor.state.clone(), highest, reported)? else {
             continue;
         };
-        match groups.iter_mut().find(|group| group.state.streams() == state.streams()) {
+        let is_equal = |other: &CommittedState| {
+            (other.streams(), other.close_state()) == (state.streams(), state.close_state())
+        };
+        match groups.iter_mut().find(|group| is_equal(&group.state)) {
             Some(group) => group.node_ids.push(node_id),
             None => groups.push(Group { state, node_ids: vec![node_id] }),
         }

@@ -58,7 +58,8 @@ fn assert_true_snapshot(chain: &RebuiltChain, blocks: &[Arc<ExecutedBlock>], des
             streams.apply_block(block);
         }
     }
-    let expected = SnapshotId::compute(next.epoch(), next.genesis_block(), &streams);
+    let expected =
+        SnapshotId::compute(next.epoch(), next.genesis_block(), &streams, Default::default());
     assert_eq!(chain.compute_snapshot_id(&next), expected, "{description}");
 }
 

@@ -12,7 +12,7 @@ use std::slice::Iter;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_execution::{Commit, CommittedState, ExecutedBlock};
+use nuvale_execution::{CloseState, Commit, CommittedState, ExecutedBlock};
 use nuvale_types::merkle::{Frontier, hash_children};
 use nuvale_types::{
     BlockRef, Digest, Epoch, EpochChain, Height, StreamHead, StreamKey, Submission,
@@ -103,6 +103,7 @@ pub(crate) struct Index {
     pub recent_tree: RecentTree,
     pub certificate: Option<VerifiedCertificate>,
     pub epochs: Arc<EpochChain>,
+    pub close_state: CloseState,
 }
 
 impl Index {
@@ -122,6 +123,7 @@ impl Index {
             recent_tree: RecentTree::new(state.frontier()),
             certificate: state.certificate().cloned(),
             epochs: Arc::new(state.epochs().clone()),
+            close_state: state.close_state(),
         }
     }
 
@@ -176,6 +178,7 @@ impl Index {
         }
         assert_eq!(&self.frontier, state.frontier(), "the index differs from the execution");
         self.certificate = Some(commit.certificate.clone());
+        self.close_state = state.close_state();
     }
 
     fn push_block(&mut self, block: &ExecutedBlock, extent: Extent) {

@@ -1,6 +1,6 @@
 //! J6: derives a snapshot from the tables, so that peers can copy the history after damaged blocks.
 
-use nuvale_execution::{CommittedState, FullBlock, JoinSnapshot};
+use nuvale_execution::{CloseState, CommittedState, FullBlock, JoinSnapshot};
 use nuvale_types::merkle::{Frontier, Subtree, SubtreeSource};
 use nuvale_types::{BlockRef, ControlRecord, Epoch, Height, StreamHead, StreamKey, Submission};
 
@@ -14,6 +14,7 @@ struct ParentState {
     epoch: Epoch,
     tip: BlockRef,
     frontier: Frontier,
+    close_state: CloseState,
 }
 
 impl Ledger {
@@ -56,9 +57,15 @@ impl Ledger {
         let reader = store.get_reader();
         let parent = reader.read_parent_state(rows.start)?;
         let heads = reader.list_stream_heads_at(parent.frontier.size())?;
-        let ParentState { tip, frontier, .. } = parent;
-        let state =
-            CommittedState::from_parts(&store.get_epochs(), parent.epoch, tip, frontier, heads);
+        let ParentState { tip, frontier, close_state, .. } = parent;
+        let state = CommittedState::from_parts(
+            &store.get_epochs(),
+            parent.epoch,
+            tip,
+            frontier,
+            heads,
+            close_state,
+        );
         state.map(JoinSnapshot::from_state).or(Err(StorageError::DamagedBlock { epoch, height }))
     }
 }
@@ -101,12 +108,13 @@ impl LedgerReader<'_> {
         let hashes = Subtree::cover_range(0..size).map(|subtree| self.get_subtree_hash(subtree));
         let frontier = Frontier::from_hashes(size, hashes.collect::<Result<_, _>>()?)
             .expect("there is one hash for each subtree");
+        let close_state = self.ledger.index.read().close_state.rewind(size, &header);
         if let Some(tip) = next_genesis.filter(|it| it.checkpoint.size == size) {
-            return Ok(ParentState { epoch: epoch.next(), tip, frontier });
+            return Ok(ParentState { epoch: epoch.next(), tip, frontier, close_state });
         }
         let (height, checkpoint) = (Height(height.0 - 1), frontier.compute_checkpoint());
         let tip = BlockRef { height, digest: header.parent, checkpoint };
-        Ok(ParentState { epoch, tip, frontier })
+        Ok(ParentState { epoch, tip, frontier, close_state })
     }
 
     /// The heads after the first `size` leaves, where a block of this store starts.

@@ -82,7 +82,15 @@ fn an_unconfirmed_stream_head_gives_no_answer() {
     let state = build_snapshot(&history, 5).state().clone();
     let heads = state.streams().iter_heads().filter(|(stream, _)| *stream != omitted).collect();
     let (tip, frontier) = (state.tip(), state.frontier().clone());
-    let state = CommittedState::from_parts(state.epochs(), Epoch(0), tip, frontier, heads).unwrap();
+    let state = CommittedState::from_parts(
+        state.epochs(),
+        Epoch(0),
+        tip,
+        frontier,
+        heads,
+        state.close_state(),
+    )
+    .unwrap();
     let node = TestNode::open(directory.path(), build_options());
     node.storage.history[0]
         .insert_part(directory.path(), &JoinSnapshot::from_state(state))
