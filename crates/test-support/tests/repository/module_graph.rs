@@ -1,4 +1,4 @@
-//! Keeps the imports between the crate's modules free of cycles.
+//! Keeps the imports between each crate's modules free of cycles.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -6,6 +6,22 @@ use std::path::Path;
 use petgraph::algo::tarjan_scc;
 use petgraph::graphmap::DiGraphMap;
 use syn::{Item, UseTree};
+
+use crate::get_repository_root;
+
+/// A crate must leave this list with its last cycle.
+const CRATES_WITH_CYCLES: &[&str] = &[
+    "audit",
+    "bench",
+    "cli",
+    "client",
+    "consensus",
+    "enclave",
+    "flow",
+    "gateway",
+    "simulator",
+    "storage",
+];
 
 /// An importing module and the module beside it that it imports from, as full paths.
 type Imports = BTreeSet<(String, String)>;
@@ -52,7 +68,7 @@ fn add_directory(imports: &mut Imports, module: &[String], directory: &Path) {
         if path.is_dir() {
             add_directory(imports, &child, &path);
         } else if path.extension().is_some_and(|extension| extension == "rs") {
-            let module = if matches!(name, "lib" | "mod") { module } else { &child };
+            let module = if matches!(name, "lib" | "main" | "mod") { module } else { &child };
             add_file(imports, module, &std::fs::read_to_string(&path).unwrap());
         }
     }
@@ -67,10 +83,18 @@ fn find_cycles(imports: &Imports) -> Vec<Vec<&str>> {
 
 #[test]
 fn no_modules_import_each_other() {
-    let mut imports = Imports::new();
-    add_directory(&mut imports, &["crate".to_owned()], Path::new("src"));
-    assert!(imports.contains(&("crate::startup".to_owned(), "crate::driver".to_owned())));
-    assert_eq!(find_cycles(&imports), Vec::<Vec<&str>>::new());
+    let crates = get_repository_root().join("crates").read_dir().unwrap();
+    let mut failures = Vec::new();
+    for directory in crates.map(|entry| entry.unwrap().path()) {
+        let mut imports = Imports::new();
+        add_directory(&mut imports, &["crate".to_owned()], &directory.join("src"));
+        let (name, cycles) = (directory.file_name().unwrap(), find_cycles(&imports));
+        assert!(name != "node" || imports.iter().any(|(from, _)| from == "crate::startup"));
+        if cycles.is_empty() == CRATES_WITH_CYCLES.iter().any(|it| *it == name) {
+            failures.push(format!("{name:?} has the cycles {cycles:?}"));
+        }
+    }
+    assert!(failures.is_empty(), "unlike CRATES_WITH_CYCLES: {failures:#?}");
 }
 
 #[test]
