@@ -28,6 +28,12 @@ fn summarize_evidence(lines: &[Value]) -> BTreeSet<(NodeId, EvidenceKind)> {
     lines.iter().map(parse).map(|evidence| (evidence.node_id, evidence.kind)).collect()
 }
 
+/// Reads the node's own log, so the result is independent of the nodes' evidence.
+pub fn has_equivocated(cluster: &TestCluster, node_id: NodeId) -> bool {
+    let log = std::fs::read_to_string(cluster.get_log_file(node_id)).unwrap();
+    log.contains("sent conflicting proposals")
+}
+
 impl ExpectedEvidence {
     /// Expects exactly the nodes in `required` to be faulty and named.
     pub fn from_required(required: &[(NodeId, EvidenceKind)]) -> Self {
@@ -41,7 +47,8 @@ impl ExpectedEvidence {
     }
 
     /// Drops from `required` what no honest node has within [`UNPINNED_EVIDENCE_TIMEOUT`], because
-    /// an unpinned view can end before any node sees the conflict. Returns whether nothing is dropped.
+    /// an unpinned view can end before the fault. Proposals that were sent stay required. Returns whether
+    /// nothing is dropped.
     pub async fn retain_formed_evidence(&mut self, cluster: &TestCluster) -> bool {
         let deadline = Instant::now() + UNPINNED_EVIDENCE_TIMEOUT;
         let mut formed = BTreeSet::new();
@@ -54,8 +61,12 @@ impl ExpectedEvidence {
             }
             tokio::time::sleep(Duration::from_millis(200)).await;
         }
-        self.required.retain(|evidence| formed.contains(evidence));
-        false
+        let required_count = self.required.len();
+        self.required.retain(|evidence @ (node_id, kind)| {
+            formed.contains(evidence)
+                || *kind == EvidenceKind::ConflictingProposals && has_equivocated(cluster, *node_id)
+        });
+        self.required.len() == required_count
     }
 
     /// Waits until each honest node has the required evidence, and returns what the last one has.

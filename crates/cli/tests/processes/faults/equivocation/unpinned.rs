@@ -9,7 +9,10 @@ use nuvale_test_support::allow_timing_failure;
 use nuvale_types::{Certificate, View};
 
 use super::*;
+use crate::faults::evidence::has_equivocated;
 use crate::faults::{find_view_and_leader, set_behavior, start_cluster};
+
+const MAX_INJECTION_COUNT: usize = 3;
 
 struct ForkedCluster {
     cluster: TestCluster,
@@ -85,17 +88,26 @@ async fn hybrid_clients_see_the_same_entries() {
     assert_eq!(ledgers[0], ledgers[1]);
 }
 
+/// Repeats only the injection, if the view ends before the leader has sent both proposals.
+async fn start_cluster_with_equivocation() -> (TestCluster, NodeId) {
+    for _ in 0..MAX_INJECTION_COUNT {
+        let cluster = start_cluster(CommitRule::Hybrid, 1).await;
+        let (view, leader) = find_view_and_leader(&cluster).await;
+        set_behavior(&cluster, leader, "equivocate").await;
+        assert_eq!(cluster.append_lines(0, "instruction").await[0]["position"], 1);
+        if has_equivocated(&cluster, leader) {
+            return (cluster, leader);
+        }
+        assert!(has_view_ended(&cluster, view).await, "the leader of {view} did not equivocate");
+    }
+    panic!("the view ended before the equivocation in {MAX_INJECTION_COUNT} clusters");
+}
+
 #[tokio::test]
 async fn one_entry_on_an_idle_ledger_exposes_the_leader() {
-    let cluster = start_cluster(CommitRule::Hybrid, 1).await;
-    let leader = cluster.find_leader().await.unwrap();
-    set_behavior(&cluster, leader, "equivocate").await;
-    assert_eq!(cluster.append_lines(0, "instruction").await[0]["position"], 1);
-    let mut expected =
-        ExpectedEvidence::from_required(&[(leader, EvidenceKind::ConflictingProposals)]);
-    let has_fault_occurred = expected.retain_formed_evidence(&cluster).await;
+    let (cluster, leader) = start_cluster_with_equivocation().await;
+    let expected = ExpectedEvidence::from_required(&[(leader, EvidenceKind::ConflictingProposals)]);
     expected.wait_for_evidence(&cluster).await;
-    allow_timing_failure(has_fault_occurred);
 }
 
 #[tokio::test]
