@@ -68,9 +68,9 @@ def reserve_ports(port_count, resources):
 
 
 class LocalCluster(ExitStack):
-    """A test ledger. Leaving the context kills every process that it started."""
+    """A local ledger. Leaving the context kills every process that it started."""
 
-    def __init__(self, directory, node_count=4):
+    def __init__(self, directory, node_count=4, is_test_ledger=True):
         super().__init__()
         self.directory = directory
         self.cluster_file = directory / "cluster.toml"
@@ -78,7 +78,8 @@ class LocalCluster(ExitStack):
         self.processes = {}
         self.base_port = reserve_ports(PORTS_PER_NODE * node_count, self)
         run_command(
-            *(BINARY, "init", "--cluster-dir", directory, "--test-ledger", "--nodes", node_count),
+            *(BINARY, "init", "--cluster-dir", directory, "--nodes", node_count),
+            *["--test-ledger"] * is_test_ledger,
             *("--members", MEMBER_COUNT, "--base-port", self.base_port),
         )
 

@@ -242,6 +242,8 @@ impl NodeOptions {
         health: &SharedHealth,
     ) -> anyhow::Result<Storage> {
         let genesis = Committee::clone(self.known_epochs.get_committee(Epoch(0))?);
+        let needs_capacity =
+            self.settings.archive.is_some() && !genesis.configuration().test_ledger;
         let replay_progress = health.replay_progress.clone();
         let options = StorageOptions {
             replay_progress,
@@ -249,7 +251,7 @@ impl NodeOptions {
             repairs_log_gaps: true,
             ..self.settings.get_storage_options(self.node_id)
         };
-        Ok(nuvale_storage::open_retaining_lock(
+        let storage = nuvale_storage::open_retaining_lock(
             &self.data_directory,
             retained_lock,
             genesis,
@@ -259,7 +261,11 @@ impl NodeOptions {
                     durable.map(|record_count| Event::Input(Input::LogDurable { record_count }));
                 events.send_event(event.unwrap_or_else(|error| Event::Failure(error.into())));
             },
-        )?)
+        )?;
+        if needs_capacity {
+            storage.ledger.space().check_capacity_for_archive()?;
+        }
+        Ok(storage)
     }
 
     pub(crate) fn bind_listeners(&self, epochs: &EpochChain) -> anyhow::Result<Listeners> {

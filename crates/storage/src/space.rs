@@ -13,9 +13,10 @@ use crate::{PageIo, StorageError, StorageOptions};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The log leaves this much for the tables, snapshots, evidence and the archive's manifest.
-const MAX_RESERVED_BYTES: u64 = 512 << 20;
-/// On a small disk, the reserve is its size divided by this.
-const RESERVE_DIVISOR: u64 = 50;
+const RESERVED_BYTES: u64 = 512 << 20;
+/// Holds the free space at which the log resumes, and what the archiver cannot free: two segments, and the
+/// last 192 blocks of at most 8 MiB. A smaller disk has a proportionally smaller reserve.
+const MIN_ARCHIVING_DISK_BYTES: u64 = 4 << 30;
 
 #[derive(Clone, Copy, Debug)]
 pub struct DiskUsage {
@@ -32,10 +33,11 @@ pub(crate) fn ignore_full_disk(result: Result<(), StorageError>) -> Result<(), S
 }
 
 /// The free space of a data directory's file system.
-#[derive(Debug)]
 pub struct DiskSpace {
     pub(crate) directory: PathBuf,
     io: Arc<dyn PageIo>,
+    /// The bytes that the log's files hold beyond its end. The log can use them, and nothing else can.
+    pub(crate) measure_preallocated_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
     /// The time of the next measurement, and the bytes that the log may write until then.
     write_budget: Mutex<(Instant, u64)>,
     waiting_count: AtomicUsize,
@@ -49,6 +51,7 @@ impl DiskSpace {
         Self {
             directory: directory.into(),
             io: options.page_io.clone(),
+            measure_preallocated_bytes: Box::new(|| 0),
             write_budget: Mutex::new((Instant::now(), 0)),
             waiting_count: AtomicUsize::new(0),
             lacks_reserve: AtomicBool::new(false),
@@ -63,7 +66,20 @@ impl DiskSpace {
 
     /// Call it periodically, so that a full disk shows while nothing is written.
     pub fn check_reserve(&self) {
-        self.lacks_reserve.store(self.measure_shortfall_bytes(1) > 0, Ordering::Relaxed);
+        self.lacks_reserve.store(self.measure_log_budget(1).is_none(), Ordering::Relaxed);
+    }
+
+    /// Fails on a disk that can stay full although its archive works.
+    pub fn check_capacity_for_archive(&self) -> Result<(), StorageError> {
+        let total_bytes = self.io.measure_usage(&self.directory).map_or(0, |it| it.total_bytes);
+        if !(1..MIN_ARCHIVING_DISK_BYTES).contains(&total_bytes) {
+            return Ok(());
+        }
+        Err(StorageError::InvalidOption(format!(
+            "the file system of {} has {total_bytes} bytes, and [archive] needs at least \
+             {MIN_ARCHIVING_DISK_BYTES}: enlarge it",
+            self.directory.display()
+        )))
     }
 
     /// Repeats `write`, which must be idempotent, for as long as it fails for lack of space.
@@ -99,13 +115,19 @@ impl DiskSpace {
         *next_check_time = now + POLL_INTERVAL;
         let mut reserve_count = 1;
         self.retry_write(|| {
-            match self.measure_shortfall_bytes(std::mem::replace(&mut reserve_count, 2)) {
-                0 => Ok(()),
-                _ => Err(ErrorKind::StorageFull).context("keep a reserve in", &self.directory),
-            }
+            let budget = self.measure_log_budget(std::mem::replace(&mut reserve_count, 2));
+            budget.ok_or(ErrorKind::StorageFull).context("keep a reserve in", &self.directory)
         })?;
-        *budget_bytes = self.find_spare_bytes(1).map_or(u64::MAX, |it| it.max(0).unsigned_abs());
+        *budget_bytes = self.measure_log_budget(1).unwrap_or(0);
         Ok(*budget_bytes)
+    }
+
+    /// How much the log can write and leave `reserve_count` times the reserve, unless that is already missing.
+    fn measure_log_budget(&self, reserve_count: u64) -> Option<u64> {
+        // In this order, a concurrent preallocation does not count twice.
+        let preallocated_bytes = (self.measure_preallocated_bytes)();
+        let spare_bytes = self.find_spare_bytes(reserve_count);
+        spare_bytes.map_or(Some(u64::MAX), |it| preallocated_bytes.checked_add_signed(it))
     }
 
     /// Records a write of the log, and returns the rest of its budget.
@@ -128,7 +150,8 @@ impl DiskSpace {
 
     fn find_spare_bytes(&self, reserve_count: u64) -> Option<i64> {
         let usage = self.io.measure_usage(&self.directory).ok().filter(|it| it.total_bytes > 0)?;
-        let reserved_bytes = MAX_RESERVED_BYTES.min(usage.total_bytes / RESERVE_DIVISOR);
+        let reserved_bytes = RESERVED_BYTES * usage.total_bytes.min(MIN_ARCHIVING_DISK_BYTES)
+            / MIN_ARCHIVING_DISK_BYTES;
         Some(
             usage
                 .free_bytes

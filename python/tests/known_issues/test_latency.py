@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from failure_support import expect_failure
 from support import BINARY, PORTS_PER_NODE, REPOSITORY, reserve_ports, run_command
 
 MAX_P99_MS = 50
@@ -31,14 +32,10 @@ def measure_p99_ms(directory, node_count, workload_name, rate_scale):
     return json.loads(report.read_text())["total"]["p99_ms"]
 
 
-@pytest.mark.xfail(reason="a known issue")
 @pytest.mark.parametrize(
     ("node_count", "workload_name", "rate_scale"), [(7, "uniform", 1), (31, "peak", 0.1)]
 )
 def test_p99_is_under_50_ms(tmp_path, node_count, workload_name, rate_scale):
-    try:
-        with tempfile.TemporaryDirectory(dir=tmp_path) as directory:
-            p99_ms = measure_p99_ms(Path(directory), node_count, workload_name, rate_scale)
-    except (AssertionError, subprocess.TimeoutExpired) as error:
-        pytest.skip(f"the setup failed: {error}")
-    assert p99_ms < MAX_P99_MS
+    with tempfile.TemporaryDirectory(dir=tmp_path) as directory:
+        p99_ms = measure_p99_ms(Path(directory), node_count, workload_name, rate_scale)
+    expect_failure(p99_ms < MAX_P99_MS)

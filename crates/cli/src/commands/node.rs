@@ -141,6 +141,7 @@ fn is_usage_error(error: &anyhow::Error) -> bool {
         Some(StorageError::Archive(error)) => {
             matches!(error.fault, ArchiveFault::Misconfigured | ArchiveFault::Foreign)
         }
+        Some(StorageError::InvalidOption(_)) => true,
         _ => error.is::<MismatchError>(),
     }
 }

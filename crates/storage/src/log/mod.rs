@@ -49,7 +49,7 @@ pub(crate) struct Log {
     pub space: DiskSpace,
     open_segments: Arc<OpenSegments>,
     appender: Mutex<Appender>,
-    durable_end: Mutex<LogOffset>,
+    durable_end: Arc<Mutex<LogOffset>>,
     durable_end_changed: Condvar,
     /// Orders the writes of `log.end`, so that a lower end never replaces a higher one.
     end_file_lock: Mutex<()>,
@@ -63,7 +63,7 @@ impl Log {
         segments: SegmentDirectory,
         end: LogOffset,
         catalog: Catalog,
-        space: DiskSpace,
+        mut space: DiskSpace,
         directory_lock: Arc<DirectoryLock>,
         is_read_only: bool,
     ) -> Result<Self, StorageError> {
@@ -72,13 +72,19 @@ impl Log {
             ignore_full_disk(write_end_file(&segments, end))?;
         }
         let open_segments = Arc::new(OpenSegments::new(segments.clone()));
+        let durable_end = Arc::new(Mutex::new(end));
+        let (shared_segments, shared_end) = (open_segments.clone(), durable_end.clone());
+        space.measure_preallocated_bytes = Box::new(move || {
+            let end = *shared_end.lock();
+            shared_segments.measure_bytes_after(end)
+        });
         Ok(Self {
             segments,
             catalog: Mutex::new(catalog),
             space,
             appender: Mutex::new(Appender::new(open_segments.clone(), end)?),
             open_segments,
-            durable_end: Mutex::new(end),
+            durable_end,
             durable_end_changed: Condvar::new(),
             end_file_lock: Mutex::new(()),
             is_read_only,

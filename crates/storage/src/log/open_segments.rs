@@ -53,6 +53,15 @@ impl OpenSegments {
         Ok(length)
     }
 
+    /// The bytes that the open segments had after `end` at their last checks.
+    pub fn measure_bytes_after(&self, end: LogOffset) -> u64 {
+        let measure = |(index, segment): (&u32, &Arc<PagedFile>)| {
+            let used_bytes = if *index == end.segment { end.byte.into() } else { 0 };
+            segment.checked_length.lock().saturating_sub(used_bytes)
+        };
+        self.segments.lock().range(end.segment..).map(measure).sum()
+    }
+
     /// Extends `segment` to at least `min_length`, and returns a length that is durable.
     pub fn extend_durably(
         &self,

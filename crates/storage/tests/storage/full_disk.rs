@@ -127,6 +127,33 @@ fn an_idle_node_reports_a_disk_without_the_reserve() {
     assert!(!is_disk_full());
 }
 
+#[test]
+fn preallocated_space_counts_as_available_to_the_log() {
+    /// Has just less than the reserve once the log has preallocated.
+    #[derive(Debug)]
+    struct PreallocatedDisk;
+    impl PageIo for PreallocatedDisk {
+        fn measure_usage(&self, directory: &Path) -> io::Result<DiskUsage> {
+            let free_bytes = if has_preallocated(directory) { (512 << 20) - 4096 } else { 1 << 30 };
+            Ok(DiskUsage { free_bytes, total_bytes: 4 << 30 })
+        }
+    }
+    fn has_preallocated(directory: &Path) -> bool {
+        fs::metadata(directory.join("log/0000000000.segment")).is_ok_and(|it| it.len() >= 512 << 10)
+    }
+    let (directory, history) = (tempdir().unwrap(), History::with_blocks(2));
+    let page_io = Arc::new(PreallocatedDisk);
+    let options = StorageOptions { page_io, segment_bytes: 8 << 20, ..build_options() };
+    let mut node = TestNode::open(directory.path(), options);
+    node.commit(&history.commits[..1]);
+    wait_until("the log has preallocated", || has_preallocated(directory.path()));
+    wait_until("the disk does not count as full", || {
+        node.storage.ledger.space().check_reserve();
+        !node.storage.ledger.get_status().is_disk_full
+    });
+    node.commit(&history.commits[1..]);
+}
+
 /// Fails overwrites too, like a full copy-on-write file system.
 #[derive(Debug)]
 struct FullCopyOnWriteDisk;
@@ -191,5 +218,5 @@ fn a_backlog_of_writes_leaves_the_reserve() {
     wait_until("the log waits for space", || {
         node.storage.ledger.get_status().is_disk_full || get_free_bytes() == 0
     });
-    assert!(get_free_bytes() > 150_000, "{} bytes are free", get_free_bytes());
+    assert!(get_free_bytes() > 1_200_000, "{} bytes are free", get_free_bytes());
 }

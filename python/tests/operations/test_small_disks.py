@@ -1,4 +1,4 @@
-"""Node 0 stays `disk_full` although it could free or reuse enough space. Needs root."""
+"""Node 0 frees or reuses the space of a small disk. Needs root."""
 
 import shutil
 import signal
@@ -7,7 +7,7 @@ from contextlib import suppress
 import pytest
 
 from full_disk_support import mount_disk
-from support import wait_until
+from support import TIMEOUT_S, LocalCluster, wait_until
 
 CATCH_UP_TIMEOUT_S = 10
 COMMITTED_SIZE = ("nuvale_committed_size",)
@@ -36,11 +36,6 @@ def append_batches(cluster, batch_count, payloads):
         writer.append_many(payloads)
 
 
-def measure_unwritten_bytes(data_directory):
-    segments = (path.read_bytes() for path in data_directory.glob("log/*.segment"))
-    return sum(len(segment) - len(segment.rstrip(b"\0")) for segment in segments)
-
-
 def wait_for_catch_up(cluster, data_directory):
     """Requires 20 consecutive samples, because commits precede the log's writes."""
     samples = []
@@ -58,11 +53,9 @@ def wait_for_catch_up(cluster, data_directory):
     except AssertionError as error:
         readiness = cluster.request_path(0, "/readyz")
         free_bytes = shutil.disk_usage(data_directory).free
-        unwritten_bytes = measure_unwritten_bytes(data_directory)
-        pytest.fail(f"{error}: {readiness=}, {free_bytes=}, {unwritten_bytes=}")
+        pytest.fail(f"{error}: {readiness=}, {free_bytes=}")
 
 
-@pytest.mark.xfail(reason="index pages take the reserve, which the archiver needs")
 def test_a_node_frees_its_disk_after_an_archive_outage_with_short_entries(stopped_cluster):
     cluster = stopped_cluster
     data_directory, archive_directory = mount_data_disk(cluster, 20), configure_archive(cluster)
@@ -82,30 +75,20 @@ def test_a_node_frees_its_disk_after_an_archive_outage_with_short_entries(stoppe
     wait_for_catch_up(cluster, data_directory)
 
 
-@pytest.mark.xfail(reason="the last 192 blocks stay on the disk, whatever their size")
 def test_an_archiving_node_frees_the_space_of_large_blocks(stopped_cluster):
+    """The disk has the same ratio to the last 192 blocks as 4 GiB has to the largest ones."""
     cluster = stopped_cluster
-    data_directory = mount_data_disk(cluster, 30)
+    data_directory = mount_data_disk(cluster, 128)
     configure_archive(cluster)
     cluster.start_all_nodes()
-    append_batches(cluster, 50, [bytes(50_000)] * 20)
+    append_batches(cluster, 800, [bytes(50_000)] * 5)
     wait_for_catch_up(cluster, data_directory)
 
 
-@pytest.mark.xfail(reason="preallocated space of the log counts as used")
-def test_a_node_with_preallocated_space_is_not_full(stopped_cluster):
-    cluster, reserve_bytes = stopped_cluster, 2 << 20
-    data_directory = mount_data_disk(cluster, 100)
-    cluster.start_all_nodes()
-    append_batches(cluster, 10, [b"entry"])
-    cluster.stop_process(0, signal.SIGTERM)
-    append_batches(cluster, 350, [bytes(10_000)] * 20)
-    cluster.start_nodes([0])
-    wait_for_catch_up(cluster, data_directory)
-    if measure_unwritten_bytes(data_directory) < 2 * reserve_bytes:
-        pytest.skip("the setup failed: less than twice the reserve is preallocated")
-    # Only some preallocations extend to the reserve, so a file takes the remaining space.
-    filler_bytes = shutil.disk_usage(data_directory).free - reserve_bytes + 32_768
-    (data_directory / "filler").write_bytes(bytes(filler_bytes))
-    append_batches(cluster, 10, [b"entry"])
-    wait_for_catch_up(cluster, data_directory)
+def test_a_production_node_refuses_an_archive_on_a_disk_below_4_gib(tmp_path):
+    with LocalCluster(tmp_path / "ledger", is_test_ledger=False) as cluster:
+        mount_data_disk(cluster, 30)
+        configure_archive(cluster)
+        cluster.start_nodes([0])
+        assert cluster.processes[0].wait(TIMEOUT_S) == 2
+        assert "[archive] needs at least 4294967296" in cluster.read_log(0)
