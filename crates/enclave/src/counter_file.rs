@@ -9,6 +9,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use nuvale_files::{is_media_error, is_out_of_space};
 use nuvale_types::{Digest, LedgerId, PublicKey, generate_random_bytes};
 use rustix::fs::{
     Advice, AtFlags, CWD, FallocateFlags, OFlags, Stat, fadvise, fallocate, fcntl_getfl, fstat,
@@ -18,12 +19,12 @@ use rustix::io::Errno;
 
 use crate::Counter;
 use crate::counter_content::{Content, has_downgrade_guards};
-use crate::counter_pages::{is_media_error, read_file_pages};
+use crate::counter_pages::read_file_pages;
 use crate::counter_record::{
     FIRST_MAGIC, MAGIC, MIRROR_START, Owner, PAGE_BYTES, RING_START, Record, SLOT_BYTES,
     SLOT_COUNT, SLOTS_START,
 };
-use crate::counter_writer::{MirrorWriter, PageWriter, Slot, is_out_of_space};
+use crate::counter_writer::{MirrorWriter, PageWriter, Slot};
 use crate::server::describe_mismatch;
 
 pub(crate) const FILE_NAME: &str = "counter";

@@ -4,16 +4,13 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
+use nuvale_files::is_media_error;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
 use crate::counter_content::has_record_in_each_slot;
 use crate::counter_record::{MIRROR_START, PAGE_BYTES, SLOT_BYTES};
 use crate::counter_writer::Slot;
-
-pub(crate) fn is_media_error(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
-}
 
 /// Like [`read_pages`], with direct I/O if the file system allows it. The page cache may read many pages
 /// as one unit, and then fails them all for one unreadable page.
@@ -70,13 +67,13 @@ mod tests {
     use crate::counter_file::{CounterFile, FILE_NAME};
     use crate::counter_record::{Owner, RING_START, SLOTS_START};
 
-    /// Fails the reads that start in the range.
-    struct FaultyFile(File, Range<usize>);
+    /// Fails the reads that start in the range with the error number.
+    struct FaultyFile(File, Range<usize>, Errno);
 
     impl FileExt for FaultyFile {
         fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<usize> {
             match self.1.contains(&(offset as usize)) {
-                true => Err(Errno::IO.into()),
+                true => Err(self.2.into()),
                 false => self.0.read_at(bytes, offset),
             }
         }
@@ -94,17 +91,20 @@ mod tests {
         for view in (1..=3).map(View) {
             file.write_slot((Counter { view, ..Counter::default() }, owner)).unwrap();
         }
-        let read_view = |start: usize, length: usize| {
+        let read_view = |start: usize, length: usize, errno| {
             let file = File::open(directory.path().join(FILE_NAME)).unwrap();
-            let bytes = read_pages(&FaultyFile(file, start..start + length)).ok()?;
+            let bytes = read_pages(&FaultyFile(file, start..start + length, errno)).ok()?;
             Some(Content::decode(&bytes).unwrap().newest.counter.view)
         };
         let slot_pages = (SLOTS_START..SLOTS_START + 2 * SLOT_BYTES).step_by(PAGE_BYTES);
         for start in slot_pages.chain([RING_START, MIRROR_START]) {
-            assert_eq!(read_view(start, PAGE_BYTES), Some(View(3)), "start is {start}");
+            for errno in [Errno::IO, Errno::BADMSG, Errno::NODATA, Errno::ILSEQ] {
+                let view = read_view(start, PAGE_BYTES, errno);
+                assert_eq!(view, Some(View(3)), "start is {start}, errno is {errno}");
+            }
         }
         for start in [0, SLOTS_START, SLOTS_START + SLOT_BYTES] {
-            assert_eq!(read_view(start, SLOT_BYTES), None, "start is {start}");
+            assert_eq!(read_view(start, SLOT_BYTES, Errno::IO), None, "start is {start}");
         }
     }
 }

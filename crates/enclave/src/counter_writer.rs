@@ -7,6 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
+use nuvale_files::is_out_of_space;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
@@ -65,10 +66,6 @@ impl PageWriter {
             }
         }
     }
-}
-
-pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::NOSPC | Errno::DQUOT))
 }
 
 /// Writes the mirror on a thread, so that a vote waits for it and for its slot at the same time.

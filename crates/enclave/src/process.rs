@@ -9,10 +9,11 @@ use std::time::Duration;
 use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_files::{ClusterDirectory, FileError, read_cluster_file, read_key_file};
+use nuvale_files::{
+    ClusterDirectory, FileError, is_out_of_space, read_cluster_file, read_key_file,
+};
 use nuvale_types::{LedgerId, NodeId, PublicKey};
 
-use crate::counter_writer::is_out_of_space;
 use crate::{Enclave, write_frame};
 
 /// Changes with the encoding of [`Identity`], of a request or of a response.

@@ -11,13 +11,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
+use nuvale_files::is_media_error;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, Mode, OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
 use self::read_buffer::fill_buffer;
 use crate::error::IoContext;
-use crate::file::{AlignedBuffer, PAGE_BYTES, align_down, find_metadata, is_media_error};
+use crate::file::{AlignedBuffer, PAGE_BYTES, align_down, find_metadata};
 use crate::{DiskUsage, StorageError, StorageOptions};
 
 #[cfg(target_os = "linux")]

@@ -97,8 +97,7 @@ impl StorageError {
     }
 
     pub fn is_out_of_space(&self) -> bool {
-        use io::ErrorKind::{QuotaExceeded, StorageFull};
-        matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
+        matches!(self, Self::Io { cause, .. } if nuvale_files::is_out_of_space(cause))
     }
 
     pub(crate) fn is_not_found(&self) -> bool {

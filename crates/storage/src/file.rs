@@ -6,7 +6,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use rustix::io::Errno;
+use nuvale_files::is_media_error;
 
 use crate::StorageError;
 use crate::error::IoContext;
@@ -179,13 +179,6 @@ fn create_with_ancestors(
     sync_name(path)
 }
 
-/// Whether `error`, from a read, says that the stored bytes are lost. File systems that verify
-/// checksums report that as `EBADMSG`, and device drivers as `ENODATA` or `EILSEQ`.
-pub(crate) fn is_media_error(error: &io::Error) -> bool {
-    let errnos = [Errno::IO, Errno::BADMSG, Errno::NODATA, Errno::ILSEQ];
-    Errno::from_io_error(error).is_some_and(|errno| errnos.contains(&errno))
-}
-
 /// Reads a file that holds one envelope. An unreadable file is returned as empty, which is damaged.
 pub(crate) fn read_envelope_file(path: &Path) -> Result<Vec<u8>, StorageError> {
     match fs::read(path) {
@@ -286,7 +279,7 @@ mod tests {
             let (mut synced_paths, mut indexes) = (Vec::new(), 0..);
             let mut sync_name = |path: &Path| {
                 if indexes.next() == Some(failing_index) {
-                    return Err(Errno::IO).context("sync", path);
+                    return Err(rustix::io::Errno::IO).context("sync", path);
                 }
                 synced_paths.push(path.to_owned());
                 Ok(())

@@ -8,8 +8,6 @@ use std::path::Path;
 
 use redb::{BackendError, StorageBackend};
 
-use crate::file;
-
 /// Takes no lock, because that of the data directory excludes other processes.
 #[derive(Debug)]
 pub(super) struct ActiveFile(File);
@@ -23,7 +21,7 @@ impl ActiveFile {
 /// Fails with `InvalidData` if a second attempt confirms that the bytes are lost.
 pub(super) fn read_page(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
     match file.read_exact_at(buffer, offset).or_else(|_| file.read_exact_at(buffer, offset)) {
-        Err(error) if file::is_media_error(&error) => {
+        Err(error) if nuvale_files::is_media_error(&error) => {
             Err(io::Error::new(io::ErrorKind::InvalidData, error))
         }
         result => result,

@@ -37,7 +37,7 @@ impl Journal {
         let mut bytes = Vec::new();
         // The second attempt continues where the first has failed.
         if let Err(error) = file.read_to_end(&mut bytes).or_else(|_| file.read_to_end(&mut bytes)) {
-            if !file::is_media_error(&error) {
+            if !nuvale_files::is_media_error(&error) {
                 return Err(error);
             }
             tracing::error!(?path, %error, "the end of the statement journal is unreadable");
