@@ -10,6 +10,8 @@ preallocated space as used, and the log then waits for twice the reserve.
 
 **Fix:** None. No fix was attempted, because no time was left. The bug is open, and listed in the README's known issues.
 
+**Later fix:** The log's checks count preallocated bytes as free. `preallocated_space_counts_as_available_to_the_log` replaces the test below, whose setup failed in a third of its runs.
+
 **Test:** `test_a_node_with_preallocated_space_is_not_full` is expected to fail. Repeated catch-ups alone showed the bug in only 1 of 10 runs, with 44 MB unwritten.
 The test therefore simulates the other write with a file that leaves 32 KiB less than the reserve. It failed in 2 of 3 runs, and skipped the third, which had too little preallocated space.
 It passes with a restart after that write.
