@@ -176,7 +176,6 @@ impl Driver {
         }
         let max_entry_bytes = self.client.cluster().get_max_entry_bytes();
         self.writer.set_entry_limit(max_entry_bytes, self.inbox.get_committed_length());
-        self.writer.set_max_query_bytes(self.page_limit.max_bytes);
         self.writer.advance(now);
         self.deliver_outcomes();
         while let Some(action) = self.writer.poll_action(now, &mut self.signer) {

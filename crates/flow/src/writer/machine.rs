@@ -58,10 +58,6 @@ pub(super) struct Machine<Recipient, Proof> {
     /// No longer entry is signed, unless its sequence number is below `committed_length`.
     pub max_entry_bytes: usize,
     pub committed_length: u64,
-    /// Limits a query, if the committed entries are as long as the queued ones.
-    pub max_query_bytes: usize,
-    /// The highest cost of an entry in the last page of a range query.
-    expected_entry_cost: Option<usize>,
     /// Of the last oversized entry that was looked up, because it may be a repeat.
     oversized_sequence: Option<u64>,
     /// A chain that holds the first `entries` and starts at or before `head`. All have been sent.
@@ -101,8 +97,6 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             chain_error: EntryError::NotSent,
             max_entry_bytes: usize::MAX,
             committed_length: 0,
-            max_query_bytes: usize::MAX,
-            expected_entry_cost: None,
             oversized_sequence: None,
             in_flight: VecDeque::new(),
             sent_count: 0,
@@ -203,7 +197,6 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
                 }
             }
             (StreamQuery::Range { .. }, Some(_)) => {
-                self.expected_entry_cost = page.iter().map(|it| get_queue_cost(&it.payload)).max();
                 self.unmatched = page.into();
                 self.resolve_entries();
                 if self.has_partly_proved_submission() {
@@ -265,17 +258,6 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
 
     pub fn get_range_query(&self) -> StreamQuery {
         let max_count = (self.entries.len() as u64).clamp(MIN_QUERY_ENTRIES, MAX_QUERY_ENTRIES);
-        // An entry after the queued ones may have any length. A node before version 0.7.0 applies no byte
-        // limit of the client, and a writer must receive at least its first page from that node too.
-        let expected_cost = self.expected_entry_cost.unwrap_or(self.max_entry_bytes);
-        let costs = self.entries.iter().map(|entry| get_queue_cost(&entry.payload));
-        let mut costs = costs.chain(std::iter::repeat(expected_cost)).take(max_count as usize);
-        let mut total_bytes = 0;
-        let excess_index = costs.position(|cost| {
-            total_bytes = cost.saturating_add(total_bytes);
-            total_bytes > self.max_query_bytes
-        });
-        let max_count = excess_index.map_or(max_count, |index| index.max(1) as u64);
         StreamQuery::Range { from_sequence: self.head.next_sequence, max_count }
     }
 

@@ -239,11 +239,6 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.machine.committed_length = committed_length;
     }
 
-    /// Limits the cost of the entries that a query asks for. It asks for at least one.
-    pub fn set_max_query_bytes(&mut self, max_query_bytes: usize) {
-        self.machine.max_query_bytes = max_query_bytes;
-    }
-
     /// Ends every entry, present and future.
     pub fn handle_permanent_error(&mut self) {
         self.machine.handle_permanent_error();
