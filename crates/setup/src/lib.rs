@@ -41,6 +41,8 @@ pub struct ClusterSpecification {
     pub base_port: u16,
     pub test_ledger: bool,
     pub commit_rule: CommitRule,
+    /// Only tests of an upgrade choose an earlier one.
+    pub format_version: FormatVersion,
 }
 
 impl Default for ClusterSpecification {
@@ -53,6 +55,7 @@ impl Default for ClusterSpecification {
             base_port: 7400,
             test_ledger: false,
             commit_rule: CommitRule::Hybrid,
+            format_version: FormatVersion::LATEST,
         }
     }
 }
@@ -84,7 +87,7 @@ impl ClusterSpecification {
         });
         let highest_max_faulty = Quorums::get_highest_max_faulty(self.node_count.into()) as u16;
         let configuration = Configuration {
-            format_version: FormatVersion::LATEST,
+            format_version: self.format_version,
             test_ledger: self.test_ledger,
             commit_rule: self.commit_rule,
             max_faulty: self.max_faulty.unwrap_or(highest_max_faulty),

@@ -67,6 +67,7 @@ impl Arguments {
                 CommitRuleArgument::Hybrid => CommitRule::Hybrid,
                 CommitRuleArgument::EnclaveOnly => CommitRule::EnclaveOnly,
             },
+            ..Default::default()
         }
     }
 }

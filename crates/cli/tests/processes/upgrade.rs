@@ -1,52 +1,73 @@
-//! Follows "Upgrade" in `docs/runbooks.md`, on a cluster that version 0.1.0 wrote.
+//! Follows `docs/upgrade.md`, on clusters that earlier releases wrote.
 
 mod counter_files;
+mod previous_release;
+mod stored_data;
 
 use std::fs;
 use std::net::UdpSocket;
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
 
+use nuvale_api::files::read_cluster_file;
 use nuvale_testkit::local_cluster::{StatePart, copy_directory};
-use nuvale_types::NodeId;
+use nuvale_types::{FormatVersion, NodeId};
 use serde_json::Value;
 use tempfile::TempDir;
-use tokio::sync::Mutex;
 
-use crate::support::{EXECUTABLE, Invocation, Load, TIMEOUT, TestCluster, wait_until};
+use crate::support::{TIMEOUT, TestCluster};
 
-const FIXTURE_DIRECTORY: &str = "tests/fixtures/version-1-cluster";
-/// The genesis fixes the ports, so a UDP socket on the first one admits one copy at a time.
-const PORT_LOCK_ADDRESS: &str = "127.0.0.1:9400";
+/// The cluster of release 0.1.0.
+const FIRST_FIXTURE: &str = "version-1-cluster";
 const CONFIGURATION_RECORD_COUNT: usize = 2;
-/// It missed the fixture's last blocks.
+/// It missed that fixture's last blocks.
 const LAGGING_ID: NodeId = NodeId(2);
+const PORT_LOCK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The cluster must be dropped before the guard.
-async fn open_fixture() -> (impl Sized, TestCluster) {
-    // The tests of this process queue without a timeout, so only another process can exhaust one.
-    static FIXTURE_LOCK: Mutex<()> = Mutex::const_new(());
-    let fixture_guard = FIXTURE_LOCK.lock().await;
-    let mut port_lock = None;
-    let try_lock = async || {
-        port_lock = UdpSocket::bind(PORT_LOCK_ADDRESS).ok();
-        port_lock.is_some()
+/// Copies or unpacks `name` in `tests/fixtures`. The cluster must be dropped before the guard.
+async fn open_fixture(name: &str) -> (impl Sized + use<>, TestCluster) {
+    let (source, directory) = (Path::new("tests/fixtures").join(name), TempDir::new().unwrap());
+    if source.is_dir() {
+        copy_directory(&source, directory.path()).unwrap();
+    } else {
+        let mut tar = Command::new("tar");
+        assert!(
+            tar.arg("-xf").arg(source).arg("-C").arg(directory.path()).status().unwrap().success()
+        );
+    }
+    // The genesis fixes the ports, so a UDP socket on the first one admits one copy at a time. Its holder
+    // may be waiting for a cluster permit, so the wait has no timeout.
+    let genesis = read_cluster_file(directory.path().join("cluster.toml")).unwrap();
+    let port_lock = loop {
+        match UdpSocket::bind(&genesis.nodes[0].peer_address) {
+            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {
+                tokio::time::sleep(PORT_LOCK_INTERVAL).await
+            }
+            result => break result.unwrap(),
+        }
     };
-    // The permit comes first, or the lock's holder could wait for one until the others time out.
-    let directory = TempDir::new().unwrap();
-    copy_directory(Path::new(FIXTURE_DIRECTORY), directory.path()).unwrap();
     let cluster = TestCluster::open(directory.path()).await;
-    wait_until("the fixture's ports are free", try_lock).await;
-    ((directory, port_lock, fixture_guard), cluster)
+    ((directory, port_lock), cluster)
 }
 
-fn read_fixture_lines(name: &str) -> Vec<Value> {
-    let text = fs::read_to_string(Path::new(FIXTURE_DIRECTORY).join(name)).unwrap();
+fn read_lines(cluster: &TestCluster, name: &str) -> Vec<Value> {
+    let text = fs::read_to_string(cluster.resolve_path(name)).unwrap();
     text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+async fn activate_latest_version(cluster: &TestCluster) {
+    let get_version = async || {
+        cluster.invoke_as_operator("status --json").read_json().await[0]["format_version"].clone()
+    };
+    assert_eq!(get_version().await, 1);
+    cluster.change_configuration(&format!("--format-version {}", FormatVersion::LATEST)).await;
+    assert_eq!(get_version().await, FormatVersion::LATEST.0);
 }
 
 /// Expects each node to serve the fixture's entries and evidence, and the entries of `new_receipts`.
 async fn check_ledger(cluster: &TestCluster, new_receipts: &[Value]) {
-    let receipts = [&read_fixture_lines("receipts.jsonl"), new_receipts].concat();
+    let receipts = [&read_lines(cluster, "receipts.jsonl"), new_receipts].concat();
     let size = receipts.len() + CONFIGURATION_RECORD_COUNT;
     cluster.verify_lines(&receipts).await;
     for node_id in cluster.list_nodes() {
@@ -61,8 +82,8 @@ async fn check_ledger(cluster: &TestCluster, new_receipts: &[Value]) {
             assert_eq!(line["payload_base64"], receipt["payload_base64"], "node {node_id}");
         }
         assert_eq!(run("audit --json").await[0]["entry_count"], size, "node {node_id}");
-        let [actual, expected] =
-            [run("evidence").await, read_fixture_lines("evidence.jsonl")].map(|lines| {
+        let [actual, expected] = [run("evidence").await, read_lines(cluster, "evidence.jsonl")]
+            .map(|lines| {
                 Vec::from_iter(
                     lines.iter().map(|line| ["node_id", "kind"].map(|field| line[field].clone())),
                 )
@@ -74,32 +95,25 @@ async fn check_ledger(cluster: &TestCluster, new_receipts: &[Value]) {
     cluster.verify_lines(&first_receipt).await;
 }
 
-/// Returns the executable and its version.
-async fn find_previous_release() -> (PathBuf, String) {
-    let executable = PathBuf::from(std::env::var_os("NUVALE_PREVIOUS_RELEASE").unwrap());
-    let output = Invocation::from_executable(&executable, "--version").run().await.stdout;
-    (executable, output.split_whitespace().nth(1).unwrap().to_owned())
-}
-
-async fn list_versions(cluster: &TestCluster) -> Vec<String> {
-    let reports = cluster.get_operator_client().get_status().await;
-    reports.into_iter().filter_map(|report| Some(report.status.ok()?.version)).collect()
-}
-
 #[tokio::test]
 async fn a_cluster_with_evidence_and_three_epochs_continues() {
-    let (_guard, mut cluster) = open_fixture().await;
+    let (_guard, mut cluster) = open_fixture(FIRST_FIXTURE).await;
     cluster.start_all_nodes().unwrap();
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     let receipts = cluster.append_lines(3, "continues the stream and the saved checkpoint").await;
     check_ledger(&cluster, &receipts).await;
     let revoked = cluster.invoke_as_member(4, "append --timeout 1s --lines -").with_input("entry");
     assert_ne!(revoked.run().await.exit_code, Some(0));
+
+    activate_latest_version(&cluster).await;
+    let receipts = [read_lines(&cluster, "receipts.jsonl"), cluster.append_lines(3, "last").await];
+    cluster.verify_from_genesis(&receipts.concat()).await;
+    cluster.audit_running_nodes("--receipts verified.jsonl").await;
 }
 
 #[tokio::test]
 async fn a_counter_without_an_owner_is_refused_if_the_log_lacks_its_vote() {
-    let (_guard, mut cluster) = open_fixture().await;
+    let (_guard, mut cluster) = open_fixture(FIRST_FIXTURE).await;
     let [own, other] =
         [LAGGING_ID, NodeId(1)].map(|id| cluster.get_state_path(id, StatePart::Counter));
     copy_directory(&other, &own).unwrap();
@@ -116,34 +130,4 @@ async fn a_counter_without_an_owner_is_refused_if_the_log_lacks_its_vote() {
     copy_directory(&other, &own).unwrap();
     let node = cluster.invoke_in_directory(&format!("node --node {LAGGING_ID}"));
     node.expect_error(2, &cluster.get_genesis().nodes[1].enclave_key.to_string()).await;
-}
-
-#[tokio::test]
-#[ignore = "needs an earlier release in NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
-async fn clients_of_the_previous_release_append_through_an_upgrade() {
-    let (previous, previous_version) = find_previous_release().await;
-    let previous_version = previous_version.as_str();
-    let (_guard, mut cluster) = open_fixture().await;
-    (cluster.executable, cluster.client_executable) = (previous.clone(), previous);
-    cluster.start_and_wait().await;
-    let load = Load::start(&cluster).await;
-
-    cluster.executable = EXECUTABLE.into();
-    let mut expected_versions = [previous_version; 4];
-    for node_id in cluster.list_nodes() {
-        cluster.stop_nodes(&[node_id]).await.unwrap();
-        cluster.start_node(node_id).unwrap();
-        expected_versions[usize::from(node_id.0)] = env!("CARGO_PKG_VERSION");
-        let has_versions = async || list_versions(&cluster).await == expected_versions;
-        wait_until("the status has each node's version", has_versions).await;
-        if ["0.1.0", "0.2.0"].contains(&previous_version) {
-            cluster.wait_for_log(NodeId(0), "it has peer protocol").await;
-        }
-    }
-    cluster.wait_until_ready(TIMEOUT).await.unwrap();
-    let receipts = load.finish().await;
-    check_ledger(&cluster, &receipts).await;
-    cluster.invoke_as_member(0, "status --json").read_json().await;
-    cluster.client_executable = EXECUTABLE.into();
-    check_ledger(&cluster, &receipts).await;
 }

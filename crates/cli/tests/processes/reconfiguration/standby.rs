@@ -63,34 +63,3 @@ async fn the_sdk_promotes_no_stopped_standby_nodes() {
     }
     cluster.append_lines(0, "needs the vote of a promoted node").await;
 }
-
-/// For version 0.1.0, the changelog has an advisory on `verify` and an upgrade step for `audit`.
-#[tokio::test]
-#[ignore = "needs an earlier release in NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
-async fn a_previous_release_checks_recorded_at_and_accepts_standby_records_unless_it_is_the_first()
-{
-    let previous = PathBuf::from(std::env::var_os("NUVALE_PREVIOUS_RELEASE").unwrap());
-    let version = Invocation::from_executable(&previous, "--version").run().await.stdout;
-    let is_first_release = version.trim() == "nuvale 0.1.0";
-    let mut cluster = TestCluster::start(4).await;
-    let executables = [previous, cluster.client_executable.clone()];
-    let expect_exit_codes = async |cluster: &mut TestCluster, arguments, exit_codes: [i32; 2]| {
-        for (executable, exit_code) in executables.iter().zip(exit_codes) {
-            cluster.client_executable = executable.clone();
-            cluster.invoke_from_genesis(arguments).run().await.expect_exit_code(exit_code);
-        }
-    };
-    let mut receipt = cluster.append_lines(0, "entry").await.remove(0);
-    receipt["recorded_at"] = "2000-01-01T00:00:00.000Z".into();
-    std::fs::write(cluster.resolve_path("altered.jsonl"), receipt.to_string()).unwrap();
-    expect_exit_codes(&mut cluster, "verify altered.jsonl", [i32::from(!is_first_release), 1])
-        .await;
-
-    let audit = "audit --timeout 60s --key auditor.key";
-    expect_exit_codes(&mut cluster, audit, [0, 0]).await;
-    cluster.start_standby_nodes(&[4]).await;
-    cluster.wait_until_active(TIMEOUT).await.unwrap();
-    cluster.append_lines(0, "follows the record").await;
-    cluster.wait_until_active(TIMEOUT).await.unwrap();
-    expect_exit_codes(&mut cluster, audit, [i32::from(is_first_release), 0]).await;
-}

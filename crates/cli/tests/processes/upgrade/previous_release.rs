@@ -1,0 +1,166 @@
+//! The nodes and clients of the previous release, which `.ci/upgrade` builds.
+
+use std::fs;
+use std::path::PathBuf;
+
+use futures::future::join_all;
+use nuvale_testkit::local_cluster::ClusterSpecification;
+use nuvale_types::{FormatVersion, NodeId};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
+use super::activate_latest_version;
+use crate::support::{EXECUTABLE, Load, Outcome, TIMEOUT, TestCluster, wait_until};
+
+const PREVIOUS_VERSION: &str = "0.7.0";
+const VERSION_ERROR: &str = "format_version is 2, and this program supports 1";
+
+fn get_previous_executable() -> PathBuf {
+    std::env::var_os("NUVALE_PREVIOUS_RELEASE").unwrap().into()
+}
+
+/// A new ledger of the previous release, with its nodes and clients.
+async fn start_previous_release() -> TestCluster {
+    let specification = ClusterSpecification {
+        node_count: 4,
+        member_count: 4,
+        format_version: FormatVersion::V1,
+        ..Default::default()
+    };
+    let mut cluster = TestCluster::create_from(specification).await;
+    cluster.executable = get_previous_executable();
+    cluster.client_executable = get_previous_executable();
+    cluster.start_and_wait().await;
+    cluster
+}
+
+async fn upgrade_node(cluster: &mut TestCluster, node_id: NodeId) {
+    cluster.executable = EXECUTABLE.into();
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    cluster.start_node(node_id).unwrap();
+    wait_until("the status has each node's version", async || {
+        cluster.get_operator_client().get_status().await.into_iter().all(|report| {
+            let expected = match report.node_id <= node_id {
+                true => (env!("CARGO_PKG_VERSION"), 2),
+                false => (PREVIOUS_VERSION, 1),
+            };
+            report.status.is_ok_and(|it| (&*it.version, it.max_format_version.0) == expected)
+        })
+    })
+    .await;
+}
+
+async fn start_upgraded_cluster() -> TestCluster {
+    let mut cluster = start_previous_release().await;
+    for node_id in cluster.list_nodes() {
+        upgrade_node(&mut cluster, node_id).await;
+    }
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster
+}
+
+#[tokio::test]
+#[ignore = "needs NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
+async fn its_clients_work_through_an_upgrade_node_by_node() {
+    let mut cluster = start_previous_release().await;
+    let load = Load::start(&cluster).await;
+    let until = cluster.append_lines(3, "before the upgrade").await[0]["recorded_at"].clone();
+    let export = format!("export --timeout 60s --until {}", until.as_str().unwrap());
+    let complete_range = cluster.invoke_as_auditor(&export).read_json().await;
+    assert!(!complete_range.is_empty());
+
+    for node_id in cluster.list_nodes() {
+        upgrade_node(&mut cluster, node_id).await;
+        // With two nodes of each release, neither has a quorum.
+        if node_id != NodeId(1) {
+            load.wait_for_progress().await;
+        }
+    }
+    cluster.wait_for_log(NodeId(0), "it has peer protocol 4").await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster.start_standby_nodes(&[4]).await;
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
+    let mut receipts = load.finish().await;
+    receipts.extend(cluster.append_lines(3, "after the upgrade").await);
+    let until = cluster.append_lines(3, "last").await[0]["recorded_at"].clone();
+
+    let mut outputs = Vec::new();
+    for executable in [get_previous_executable(), EXECUTABLE.into()] {
+        cluster.client_executable = executable;
+        cluster.verify_from_genesis(&receipts).await;
+        let report = cluster.audit_running_nodes("--receipts verified.jsonl").await;
+        assert_eq!(report["entry_count"], receipts.len() + 3);
+        cluster.run_as_operator("status").await;
+        assert_eq!(cluster.invoke_as_auditor(&export).read_json().await, complete_range);
+        let run = |command: &str| cluster.invoke_as_member(3, command).read_json();
+        cluster.verify_lines(&run("receipt --stream 0 --sequence 0").await).await;
+        cluster.verify_lines(&run("read --timeout 60s").await).await;
+        assert_eq!(run("list").await.len(), 3);
+        let range = format!("--since 2020-01-01 --until {}", until.as_str().unwrap());
+        outputs.push(run(&format!("export --timeout 60s {range}")).await);
+    }
+    assert!(!outputs[0].is_empty());
+    assert_eq!(outputs[0], outputs[1]);
+}
+
+#[tokio::test]
+#[ignore = "needs NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
+async fn an_activation_under_load_waits_for_the_last_node() {
+    let mut cluster = start_previous_release().await;
+    cluster.client_executable = EXECUTABLE.into();
+    let load = Load::start(&cluster).await;
+    for node_id in [0, 1, 2].map(NodeId) {
+        upgrade_node(&mut cluster, node_id).await;
+    }
+    load.wait_for_progress().await;
+    cluster.prepare_change("--format-version 2").await;
+    let submit = cluster.invoke_as_operator("configuration submit --timeout 3s change.json");
+    submit.expect_error(1, "nodes [3] do not report support for format version 2").await;
+
+    upgrade_node(&mut cluster, NodeId(3)).await;
+    activate_latest_version(&cluster).await;
+    cluster.finish_and_audit(load, 1).await;
+    let propose = "configuration propose --format-version 1 --output back.json";
+    cluster.invoke_as_operator(propose).expect_error(1, "format_version never decreases").await;
+}
+
+#[tokio::test]
+#[ignore = "needs NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
+async fn its_clients_fail_without_a_wrong_answer_after_the_activation() {
+    let mut cluster = start_upgraded_cluster().await;
+    let mut appender = cluster.invoke_as_member(0, "append --timeout 5s --lines -").spawn();
+    let mut stdin = appender.stdin.take().unwrap();
+    let mut stdout = BufReader::new(appender.stdout.take().unwrap()).lines();
+    stdin.write_all(b"of version 1\n").await.unwrap();
+    stdout.next_line().await.unwrap().unwrap();
+
+    cluster.client_executable = EXECUTABLE.into();
+    activate_latest_version(&cluster).await;
+    let receipt = cluster.append_lines(3, "of version 2").await.remove(0);
+    fs::write(cluster.resolve_path("receipt.jsonl"), receipt.to_string()).unwrap();
+
+    // The entry may commit, so the outcome must be unknown, and no rejection.
+    stdin.write_all(b"of version 2\n").await.unwrap();
+    drop(stdin);
+    assert_eq!(stdout.next_line().await.unwrap(), None);
+    let outcome = Outcome::collect(appender).await.expect_exit_code(3);
+    assert!(outcome.stderr.contains("unknown"), "{}", outcome.stderr);
+
+    cluster.client_executable = get_previous_executable();
+    let until = receipt["recorded_at"].as_str().unwrap();
+    let commands = [
+        "append --key members/1.key receipt.jsonl",
+        "read --key auditor.key",
+        &format!("export --key auditor.key --until {until}"),
+        "list --key members/3.key",
+        "receipt --key members/3.key --stream 0 --sequence 0",
+        "audit --key auditor.key",
+        "configuration show",
+    ];
+    let expect_failure = async |command: &str| {
+        let invocation = cluster.invoke_from_genesis(&format!("{command} --timeout 5s"));
+        assert_eq!(invocation.expect_error(3, VERSION_ERROR).await.stdout, "", "{command}");
+    };
+    join_all(commands.map(expect_failure)).await;
+    cluster.invoke_from_genesis("verify receipt.jsonl").expect_error(1, "newer epoch proofs").await;
+    cluster.invoke_as_operator("verify receipt.jsonl").expect_error(2, VERSION_ERROR).await;
+}
