@@ -3,7 +3,6 @@
 import base64
 import http.client
 import json
-import re
 import ssl
 import subprocess
 from collections.abc import Iterator, Sequence
@@ -16,11 +15,8 @@ from prometheus_client.openmetrics.parser import text_string_to_metric_families
 from support import BINARY, TIMEOUT_S, LocalCluster, reserve_ports
 
 
-def lower_entry_limit(cluster, tmp_path):
-    setting = "max_entry_bytes = 2000"
-    text = re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
-    (tmp_path / "next.toml").write_text(text)
-    cluster.change_configuration("--from", tmp_path / "next.toml")
+def lower_entry_limit(cluster):
+    cluster.change_configuration("--max-entry-bytes", 2000)
     for node_id in cluster.node_ids:
         cluster.wait_for_metric(node_id, ("nuvale_epoch",), 1)
 

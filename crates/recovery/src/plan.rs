@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use nuvale_execution::SnapshotId;
 use nuvale_types::{
-    Configuration, Epoch, EpochChain, Height, NodeId, RecoveryPlan, VerifiedCertificate,
+    Committee, Configuration, Epoch, EpochChain, Height, NodeId, RecoveryPlan, VerifiedCertificate,
 };
 
 use crate::keys::{check_promoted_counters, check_retired_keys};
@@ -27,7 +27,7 @@ pub struct PlanOptions<'caller> {
     /// The epochs that the operator has saved, and those that the receipts prove.
     pub known_epochs: EpochChain,
     /// Derives the next configuration from that of the epoch that the plan ends.
-    pub edit_configuration: &'caller dyn Fn(&Configuration) -> Result<Configuration, EditError>,
+    pub edit_configuration: &'caller dyn Fn(&Committee) -> Result<Configuration, EditError>,
     /// Permits a plan whose nodes all lack some blocks of its chain. Operators sign which.
     pub accepts_lost_history: bool,
     /// Permits a plan that may drop acknowledged entries. Operators sign that it may.
@@ -178,7 +178,8 @@ fn select_configuration(
     options: &PlanOptions<'_>,
 ) -> Result<Configuration, Refusal> {
     let (current, kinds) = (chain.epochs().current().configuration(), survivors.list_kinds());
-    let next = (options.edit_configuration)(current).map_err(Refusal::InvalidEdit)?;
+    let next =
+        (options.edit_configuration)(chain.epochs().current()).map_err(Refusal::InvalidEdit)?;
     // A node that the completed change removed may return with its keys.
     for earlier in [reported, current] {
         check_retired_keys(earlier, &next, &kinds)?;

@@ -1,6 +1,5 @@
 """Idle gateways and commands after a change of max_entry_bytes."""
 
-import re
 import shutil
 import signal
 import subprocess
@@ -20,10 +19,7 @@ def test_a_changed_entry_limit_applies_to_the_whole_next_request(cluster, tmp_pa
         return shutil.copy(cluster.cluster_file, tmp_path / name)
 
     def set_limit(byte_count):
-        setting = f"max_entry_bytes = {byte_count}"
-        text = re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
-        (tmp_path / "next.toml").write_text(text)
-        cluster.change_configuration("--from", tmp_path / "next.toml")
+        cluster.change_configuration("--max-entry-bytes", byte_count)
         (cluster.directory / "change.json").unlink()
 
     def append_file(stream_id, expected_code):
@@ -45,16 +41,13 @@ def test_a_changed_entry_limit_applies_to_the_whole_next_request(cluster, tmp_pa
     assert append_file(1, expected_code=1) == ""
 
 
-def test_a_running_command_stops_at_an_entry_above_a_lowered_limit(cluster, tmp_path):
+def test_a_running_command_stops_at_an_entry_above_a_lowered_limit(cluster):
     options = ["--cluster", cluster.cluster_file, "--key", cluster.get_key_file(), "--timeout=60s"]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
     process = cluster.start_process("append", [BINARY, "append", *options, "--lines=-"], **pipes)
     process.stdin.write(b"before the change\n")
     assert process.stdout.readline()
-    setting = "max_entry_bytes = 2000"
-    text = re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
-    (tmp_path / "next.toml").write_text(text)
-    cluster.change_configuration("--from", tmp_path / "next.toml")
+    cluster.change_configuration("--max-entry-bytes", 2000)
     process.stdin.write(b"after the change\n")
     assert process.stdout.readline()
     assert process.communicate(b"L" * 3000 + b"\n" + b"later\n" * 50)[0] == b""
@@ -73,7 +66,7 @@ def test_an_idle_writer_rejects_an_entry_above_a_lowered_limit(
         writers.append(client.open_stream(stream_id, first_sequence=first_sequence))
         writers[-1].append(b"opens the call")
     del writers[:-1]
-    lower_entry_limit(cluster, tmp_path)
+    lower_entry_limit(cluster)
     with pytest.raises(nuvale.RejectedError, match="max_entry_bytes = 2000"):
         writers[0].append(bytes(3000))
 
@@ -92,7 +85,7 @@ def test_a_disconnected_writer_applies_a_lowered_limit_to_new_entries(cluster, t
     for node_id in cluster.node_ids:
         cluster.stop_process(node_id)
     cluster.start_all_nodes()
-    lower_entry_limit(cluster, tmp_path)
+    lower_entry_limit(cluster)
     with pytest.raises(nuvale.IncompleteAppendError) as error:
         writer.append_many([b"short", bytes(3000)])
     assert list(map(type, error.value.outcomes)) == [nuvale.Receipt, nuvale.RejectedError]
@@ -102,10 +95,7 @@ def test_a_disconnected_writer_applies_a_lowered_limit_to_new_entries(cluster, t
 
 def test_a_repeat_of_an_entry_above_a_lowered_limit_gets_its_receipt(cluster, tmp_path):
     original = cluster.create_client().open_stream(first_sequence=0).append(bytes(3000))
-    setting = "max_entry_bytes = 2000"
-    text = re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
-    (tmp_path / "next.toml").write_text(text)
-    cluster.change_configuration("--from", tmp_path / "next.toml")
+    cluster.change_configuration("--max-entry-bytes", 2000)
     writer = cluster.create_client().open_stream(first_sequence=0)
     assert writer.append(bytes(3000)).position == original.position
     with pytest.raises(nuvale.RejectedError):
@@ -123,15 +113,12 @@ def test_a_repeat_of_an_entry_above_a_lowered_limit_gets_its_receipt(cluster, tm
 
 
 def test_a_gateway_accepts_the_repeat_of_another_writers_entry_above_a_lowered_limit(
-    cluster, tmp_path
+    cluster
 ):
     gateway = Gateway(cluster).start_process()
     assert gateway.put_entry(0, 0, b"opens the writer").status == 200
     original = cluster.create_client().open_stream(first_sequence=1).append(bytes(3000))
-    setting = "max_entry_bytes = 2000"
-    text = re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
-    (tmp_path / "next.toml").write_text(text)
-    cluster.change_configuration("--from", tmp_path / "next.toml")
+    cluster.change_configuration("--max-entry-bytes", 2000)
     # A request with several entries makes the gateway fetch the new epoch.
     assert gateway.put_entries(1, 0, b"first\nsecond\n").status == 200
     response = gateway.put_entry(0, 1, bytes(3000))
@@ -157,10 +144,7 @@ def test_a_running_command_adopts_a_raised_limit(cluster, tmp_path):
     process = cluster.start_process("append", [BINARY, "append", *options, "--lines=-"], **pipes)
     process.stdin.write(b"before the change\n")
     assert process.stdout.readline()
-    setting = "max_entry_bytes = 100000"
-    text = re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
-    (tmp_path / "next.toml").write_text(text)
-    cluster.change_configuration("--from", tmp_path / "next.toml")
+    cluster.change_configuration("--max-entry-bytes", 100000)
     process.communicate(b"L" * 100_000 + b"\n" + b"L" * 100_001 + b"\nlater\n")
     assert (process.returncode, cluster.create_client().get_next_sequence(0)) == (1, 2)
 

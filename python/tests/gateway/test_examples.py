@@ -77,11 +77,7 @@ def test_the_java_example_accepts_a_byte_order_mark_without_entries(
 def test_the_java_example_keeps_large_entries_below_the_request_limit(
     cluster: LocalCluster, tmp_path: Path
 ) -> None:
-    setting, next_file = "max_entry_bytes = 1000000", tmp_path / "next.toml"
-    next_file.write_text(
-        re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
-    )
-    cluster.change_configuration("--from", next_file)
+    cluster.change_configuration("--max-entry-bytes", 1000000)
     gateway, payment_file = Gateway(cluster).start_process(), tmp_path / "payments.txt"
     payloads = [b"%02d" % index * 500_000 for index in range(35)]
     payment_file.write_bytes(b"\r\n".join(payloads))

@@ -1,6 +1,5 @@
 """A simulated firewall silences a pinned gateway's gRPC connection, and passes its follower's."""
 
-import re
 import shutil
 import threading
 from collections import deque
@@ -60,8 +59,6 @@ def test_a_request_above_a_lowered_limit_appends_nothing(stopped_cluster, firewa
     gateway.command[gateway.command.index(genesis)] = shutil.copy(genesis, tmp_path)
     assert gateway.start_process().put_entries(0, 0, b"a\nb\n").status == 200
     firewall.silent_connections = firewall.grpc_connections.copy()
-    text = re.sub(r"max_entry_bytes = \d+", "max_entry_bytes = 2000", genesis.read_text())
-    (tmp_path / "next.toml").write_text(text)
-    cluster.change_configuration("--from", tmp_path / "next.toml")
+    cluster.change_configuration("--max-entry-bytes", 2000)
     response = gateway.put_entries(0, 2, (b"s" * 1000 + b"\n") * 300 + b"L" * 3000)
     assert (response.status, cluster.create_client().get_next_sequence(0)) == (413, 2)

@@ -25,7 +25,7 @@ def test_a_pinned_append_applies_the_current_limit(stopped_cluster, tmp_path):
     cluster.stop_process(0, signal.SIGTERM)
     cluster.start_nodes([0])
     cluster.wait_until_ready(cluster.node_ids)
-    lower_entry_limit(cluster, tmp_path)
+    lower_entry_limit(cluster)
     cluster.create_client(1, pinned_node=0).open_stream().append(b"in the new epoch")
 
     # This copy has no saved epochs.

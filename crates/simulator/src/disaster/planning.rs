@@ -148,7 +148,9 @@ impl Simulation {
             |node: &mut NodeIdentity| *node = self.operators.get_next_identity(node.id).public;
         let options = PlanOptions {
             known_epochs: self.get_installed_epochs(),
-            edit_configuration: &|current| Ok(reports.edit_configuration(current, rekey)),
+            edit_configuration: &|current| {
+                Ok(reports.edit_configuration(current.configuration(), rekey))
+            },
             accepts_lost_history: false,
             accepts_unproved_tail,
         };

@@ -5,12 +5,12 @@ use std::fmt::Display;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use nuvale_api::files::read_public_toml_file;
 use nuvale_types::{
-    AuditorId, ClientIdentity, ClientRole, Configuration, MemberId, NodeId, NodeIdentity,
-    OperatorId,
+    AuditorId, ClientIdentity, ClientRole, Committee, Configuration, FormatVersion, MemberId,
+    NodeId, NodeIdentity, OperatorId,
 };
 
+use super::text::read_edited_configuration;
 use crate::exit::ClassifyError;
 use crate::public_part::PublicPart;
 
@@ -18,7 +18,7 @@ use crate::public_part::PublicPart;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Changes")]
 pub struct Edits {
-    /// Start from this edited output of `nuvale configuration show`
+    /// Start from this edited output of `nuvale configuration show`, which must be of the current epoch
     #[arg(long, value_name = "FILE")]
     from: Option<PathBuf>,
     /// Add the members, auditors and operators in PART, and its nodes as standby nodes
@@ -48,6 +48,12 @@ pub struct Edits {
     /// The most streams that one member may have, up to 65,536 [default: unchanged]
     #[arg(long, value_name = "N")]
     max_streams_per_member: Option<u32>,
+    /// The longest payload, up to 1,000,000 bytes [default: unchanged]
+    #[arg(long, value_name = "N")]
+    max_entry_bytes: Option<u32>,
+    /// Activate this format version, which earlier releases cannot read. It is final [default: unchanged]
+    #[arg(long, value_name = "V")]
+    format_version: Option<u8>,
 }
 
 fn parse_addresses(text: &str) -> anyhow::Result<(NodeId, String, String)> {
@@ -74,10 +80,10 @@ fn parse_role(text: &str) -> anyhow::Result<ClientRole> {
 
 impl Edits {
     /// The result may be invalid.
-    pub fn apply(&self, current: &Configuration) -> anyhow::Result<Configuration> {
+    pub fn apply(&self, current: &Committee) -> anyhow::Result<Configuration> {
         let mut configuration = match &self.from {
-            Some(path) => read_public_toml_file(path).or_usage_error()?,
-            None => current.clone(),
+            Some(path) => read_edited_configuration(path, current)?,
+            None => current.configuration().clone(),
         };
         add_part(&mut configuration, PublicPart::read_all(&self.add).or_usage_error()?)?;
         replace_keys(&mut configuration, PublicPart::read_all(&self.rekey).or_usage_error()?)?;
@@ -96,6 +102,10 @@ impl Edits {
         configuration.max_faulty = self.max_faulty.unwrap_or(configuration.max_faulty);
         let stream_limit = &mut configuration.limits.max_streams_per_member;
         *stream_limit = self.max_streams_per_member.unwrap_or(*stream_limit);
+        let entry_limit = &mut configuration.limits.max_entry_bytes;
+        *entry_limit = self.max_entry_bytes.unwrap_or(*entry_limit);
+        configuration.format_version =
+            self.format_version.map_or(configuration.format_version, FormatVersion);
         configuration.nodes.sort_by_key(|node| node.id);
         configuration.standby_nodes.sort_by_key(|node| node.id);
         configuration.operators.sort_by_key(|operator| operator.id);

@@ -4,6 +4,7 @@ mod carried_blocks;
 mod diff;
 mod edits;
 mod proposal;
+mod text;
 
 use std::fs;
 use std::io::ErrorKind;
@@ -144,11 +145,7 @@ fn save_epochs(cluster: &ClusterOption, epochs: &EpochChain) -> anyhow::Result<(
 
 async fn show_configuration(options: &ClientOptions) -> anyhow::Result<()> {
     let committee = connect_client(options).await?.cluster().get_committee();
-    let (ledger_id, epoch) = (committee.ledger_id(), committee.epoch());
-    let configuration = committee.configuration();
-    print_line(format_args!("# Epoch {epoch} of ledger {ledger_id}"))?;
-    print_line(format_args!("# {}", describe_quorums(configuration)))?;
-    print_bytes(toml::to_string(configuration)?.as_bytes())
+    print_bytes(text::format_configuration(&committee)?.as_bytes())
 }
 
 async fn propose_change(
@@ -158,7 +155,7 @@ async fn propose_change(
 ) -> anyhow::Result<()> {
     let epochs = connect_client(options).await?.cluster().get_epochs();
     let current = epochs.current();
-    let configuration = edits.apply(current.configuration())?;
+    let configuration = edits.apply(current)?;
     ensure!(configuration != *current.configuration(), "the proposal changes nothing");
     let action = Action::Change(ConfigurationChange::new(current, configuration));
     let proposal = Proposal::new(&epochs, action, Vec::new())?;

@@ -8,7 +8,7 @@ use nuvale_recovery::{
     EditError, Named, NextStep, Plan, PlanOptions, Refusal, SurvivorReport, extend_epochs,
     plan_recovery,
 };
-use nuvale_types::{Committee, Configuration, Epoch};
+use nuvale_types::{Committee, Epoch};
 
 use super::receipts::read_highest_certificates;
 use crate::commands::configuration::{Action, Edits, Proposal};
@@ -64,7 +64,7 @@ pub fn write_plan(arguments: &PlanArguments) -> anyhow::Result<()> {
         receipts
             .extend(certificates.map(|value| Named { name: path.display().to_string(), value }));
     }
-    let edit_configuration = &|current: &Configuration| {
+    let edit_configuration = &|current: &Committee| {
         arguments.edits.apply(current).map_err(|error| EditError::from(ClassifiedError(error)))
     };
     let options = PlanOptions {

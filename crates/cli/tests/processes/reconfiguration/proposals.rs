@@ -63,6 +63,47 @@ async fn a_genesis_of_public_parts_starts_a_ledger() {
 }
 
 #[tokio::test]
+async fn an_edited_configuration_must_be_of_the_current_epoch() {
+    let mut cluster = TestCluster::start(4).await;
+    let write_edited_file = |cluster: &TestCluster, text: &str| {
+        let edited = text.replace("max_entry_bytes = 65536", "max_entry_bytes = 4");
+        fs::write(cluster.resolve_path("edited.toml"), edited).unwrap();
+        fs::remove_file(cluster.resolve_path("edited.json")).ok();
+    };
+    let propose = "configuration propose --from edited.toml --output edited.json";
+    let genesis = fs::read_to_string(cluster.resolve_path("cluster.toml")).unwrap();
+    write_edited_file(&cluster, &genesis);
+    cluster.run_as_operator(propose).await;
+
+    let outdated = cluster.run_as_operator("configuration show").await;
+    cluster.change_configuration("--revoke member:1").await;
+    let current = cluster.run_as_operator("configuration show").await;
+    let ledger_id = cluster.get_genesis().compute_digest().to_string();
+    let of_other_ledger = current.replace(&ledger_id, &"0".repeat(64));
+    let with_both_comments = format!("{}\n{outdated}", current.lines().next().unwrap());
+    let refusal = "is not a configuration of the current epoch";
+    for text in [&outdated, &genesis, &of_other_ledger, &with_both_comments] {
+        write_edited_file(&cluster, text);
+        cluster.invoke_as_operator(propose).expect_error(1, refusal).await;
+    }
+    write_edited_file(&cluster, &format!("\u{feff}# Ticket 7\n{current}").replace('\n', "\r\n"));
+    assert!(!cluster.run_as_operator(propose).await.contains("member"));
+
+    cluster.append_lines(0, "entry").await;
+    cluster.kill_all_nodes();
+    for id in 0..4 {
+        let export = format!("recovery export --cluster-dir . --node {id} --output {id}.report");
+        cluster.run_as_operator(&export).await;
+    }
+    let plan =
+        "recovery plan --from edited.toml --output edited.json 0.report 1.report 2.report 3.report";
+    write_edited_file(&cluster, &outdated);
+    cluster.invoke_as_operator(plan).expect_error(1, refusal).await;
+    write_edited_file(&cluster, &current);
+    cluster.run_as_operator(plan).await;
+}
+
+#[tokio::test]
 async fn an_edited_configuration_needs_the_merged_signatures_of_a_quorum() {
     let cluster = TestCluster::start(4).await;
     let current = cluster.run_as_operator("configuration show").await;
