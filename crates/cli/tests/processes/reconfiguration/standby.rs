@@ -1,6 +1,5 @@
 //! What a standby node needs before its promotion, and what its start leaves in the ledger.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
 use nuvale_api::files::read_json_file;
@@ -9,7 +8,7 @@ use nuvale_types::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::support::{Invocation, TIMEOUT, TestCluster};
+use crate::support::{TIMEOUT, TestCluster};
 
 #[tokio::test]
 async fn restored_standby_nodes_replace_more_voters_than_may_fail() {
