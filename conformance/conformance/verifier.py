@@ -207,14 +207,20 @@ def load_verifier(cluster_file: Path) -> Verifier:
 
 
 def verify_recovery_header(header: Json, record: Json) -> None:
-    batch_header = U64(header["epoch"]) + U16(0) + U64(0) + U32(1) + b"\1"
-    batch_digest = hash_message("batch", batch_header, CONFIGURATION_RECORD(record), U32(0))
+    """The nonce of the block's batch is 1 if the operators have signed an unproved tail."""
+
+    def hash_batch_list(nonce: int) -> str:
+        batch_header = U64(header["epoch"]) + U16(0) + U64(nonce) + U32(1) + b"\1"
+        batch_digest = hash_message("batch", batch_header, CONFIGURATION_RECORD(record), U32(0))
+        return hash_message("batch-list", U32(1), DIGEST(batch_digest))
+
+    has_unproved_tail = header["batch_list_digest"] == hash_batch_list(1)
     prepared = header["prepared"]
     expected = {
         "timestamp_ms": 0,
         "height": prepared["height"] + 1,
         "parent": prepared["digest"],
-        "batch_list_digest": hash_message("batch-list", U32(1), DIGEST(batch_digest)),
+        "batch_list_digest": hash_batch_list(int(has_unproved_tail)),
     }
     for name, value in expected.items():
         require(header[name] == value, f"the recovery header's {name} is not {value}")

@@ -360,12 +360,24 @@ impl Comparison {
         let supplied =
             supplied.map(|verified| LogRecord::Certificate(verified.as_shared().clone()));
         let committee = self.get_longest_copy().state().epochs().get_committee(slot.0);
-        Finding {
-            evidence: committee
-                .map(|committee| find_evidence(committee, logged.chain(supplied)))
-                .unwrap_or_default(),
-            ..Finding::new(FindingKind::Fork, position, description)
+        let evidence = committee.map(|committee| find_evidence(committee, logged.chain(supplied)));
+        let evidence = evidence.unwrap_or_default();
+        match self.find_unproved_tail(slot.0).filter(|start| *start <= position) {
+            Some(start) if evidence.is_empty() => {
+                let description = format!(
+                    "{description}: the operators have signed that acknowledged entries of epoch {} \
+                     from position {start} on may be lost",
+                    slot.0
+                );
+                Finding::new(FindingKind::LostTail, position, description)
+            }
+            _ => Finding { evidence, ..Finding::new(FindingKind::Fork, position, description) },
         }
+    }
+
+    fn find_unproved_tail(&self, epoch: Epoch) -> Option<u64> {
+        let logged = self.copies.iter().find_map(|copy| copy.state().epochs().find_unproved_tail(epoch));
+        logged.or(self.expectations.unproved_tails.get(&epoch).copied())
     }
 
     /// Of equally long copies, the one that has committed the fewest empty blocks.

@@ -40,6 +40,8 @@ pub struct Expectations {
     pending_blocks: BTreeMap<(Epoch, Height, Digest), Arc<Expectation>>,
     /// Unlike a receipt, the end of an epoch binds only a copy that reaches its size or ends that epoch.
     pending_epoch_ends: BTreeMap<(u64, Digest), Arc<Expectation>>,
+    /// The position at which a recovery has ended each known epoch whose tail is unproved (C6).
+    pub(crate) unproved_tails: BTreeMap<Epoch, u64>,
 }
 
 impl Expectations {
@@ -76,6 +78,7 @@ impl Expectations {
     /// Expects that a copy which reaches the end of one of `epochs` has the same root there, and that no
     /// copy ends that epoch earlier.
     pub fn insert_epoch_ends(&mut self, epochs: &EpochChain) {
+        self.unproved_tails.extend(epochs.iter_unproved_tails());
         for proof in epochs.proofs() {
             let certificate = epochs.verify_certificate(Certificate::clone(&proof.certificate));
             let certificate = certificate.expect("a chain has only valid proofs");

@@ -92,6 +92,8 @@ pub enum FindingKind {
     Truncated,
     /// Valid certificates commit different ledgers.
     Fork,
+    /// A receipt or a copy has blocks that a recovery has dropped, as its operators have signed that it may.
+    LostTail,
 }
 
 impl fmt::Display for FindingKind {
@@ -101,6 +103,7 @@ impl fmt::Display for FindingKind {
             Self::Invalid => "invalid",
             Self::Truncated => "truncated",
             Self::Fork => "fork",
+            Self::LostTail => "lost_tail",
         })
     }
 }

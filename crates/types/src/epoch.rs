@@ -201,6 +201,12 @@ impl EpochChain {
         Some(proof.certificate.header.prepared.checkpoint.size)
     }
 
+    /// Each epoch for which [`Self::find_unproved_tail`] has a position, with that position.
+    pub fn iter_unproved_tails(&self) -> impl Iterator<Item = (Epoch, u64)> {
+        let epochs = (0..self.current().epoch().0).map(Epoch);
+        epochs.filter_map(|epoch| Some((epoch, self.find_unproved_tail(epoch)?)))
+    }
+
     /// The last committed block of `epoch` apart from a recovery block, if the epoch has ended.
     pub fn find_last_proposed_block(&self, epoch: Epoch) -> Option<BlockRef> {
         let index = usize::try_from(epoch.0).ok()?;
@@ -249,7 +255,13 @@ impl EpochChain {
         {
             return Err(VerifyError::InvalidEpochChange("it conflicts with a known epoch"));
         }
-        let start = committee.genesis_block().checkpoint.size;
+        self.check_position(&verified).map(|()| verified)
+    }
+
+    /// C4: checks that `verified` lies within the positions of its epoch.
+    pub fn check_position(&self, verified: &VerifiedCertificate) -> Result<(), VerifyError> {
+        let epoch = verified.header.epoch;
+        let start = self.get_committee(epoch)?.genesis_block().checkpoint.size;
         let end = self.get_committee(epoch.next()).ok().map(|next| next.genesis_block().checkpoint);
         let checkpoint = verified.checkpoint();
         let is_beyond_end = end.is_some_and(|end| checkpoint.size >= end.size && checkpoint != end);
@@ -261,6 +273,6 @@ impl EpochChain {
                 "the certificate's size lies outside its epoch",
             ));
         }
-        Ok(verified)
+        Ok(())
     }
 }

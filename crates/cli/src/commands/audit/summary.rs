@@ -51,6 +51,12 @@ pub fn print_summary(report: &Report, duration: Duration, is_json: bool) -> anyh
             "warning: block times go backward at the positions {positions:?}"
         ));
     }
+    for (epoch, position) in report.epochs.iter_unproved_tails() {
+        print_progress(format_args!(
+            "warning: a recovery has ended epoch {epoch} at position {position}, and its operators \
+             have signed that later acknowledged entries of that epoch may be lost"
+        ));
+    }
     if is_json { print_json(&build_json(report, duration)) } else { print_text(report, duration) }
 }
 
@@ -81,6 +87,7 @@ fn build_json(report: &Report, duration: Duration) -> Value {
             "named_node_ids": node_ids,
         })
     };
+    let describe_tail = |(epoch, position)| json!({ "epoch": epoch, "position": position });
     let finding = report.outcome.as_ref().err();
     json!({
         "entry_count": report.verified.checkpoint.size,
@@ -94,6 +101,7 @@ fn build_json(report: &Report, duration: Duration) -> Value {
         "remedy": find_remedy(report),
         "bad_responses": Vec::from_iter(report.node_defects.iter().map(|defect| &defect.finding.description)),
         "backward_time_positions": report.backward_time_positions,
+        "unproved_tails": Vec::from_iter(report.epochs.iter_unproved_tails().map(describe_tail)),
         "copies": Vec::from_iter(report.copies.iter().map(describe_copy)),
         "first_bad_position": finding.map(|finding| finding.position),
         "finding": finding.map(describe_finding),

@@ -322,6 +322,9 @@ impl fmt::Display for Proposal {
                  epoch {epoch} beyond them",
                 checkpoint.size, checkpoint.root
             )?;
+            if plan.has_unproved_tail() {
+                writeln!(formatter, "UNPROVED TAIL: acknowledged entries beyond them may be lost")?;
+            }
             writeln!(formatter, "carries the last {} blocks", self.carried_blocks().len())?;
             for Range { start, end } in self.file.loss.iter().flat_map(|loss| &loss.blocks) {
                 writeln!(
