@@ -376,7 +376,8 @@ impl Comparison {
     }
 
     fn find_unproved_tail(&self, epoch: Epoch) -> Option<u64> {
-        let logged = self.copies.iter().find_map(|copy| copy.state().epochs().find_unproved_tail(epoch));
+        let logged =
+            self.copies.iter().find_map(|copy| copy.state().epochs().find_unproved_tail(epoch));
         logged.or(self.expectations.unproved_tails.get(&epoch).copied())
     }
 

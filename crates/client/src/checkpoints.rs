@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use nuvale_types::{Checkpoint, VerifiedCertificate};
+use nuvale_types::{Certificate, Checkpoint, EpochChain, VerifiedCertificate, VerifyError};
 
 /// A committed checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,15 +35,21 @@ impl From<VerifiedCertificate> for TrustedCheckpoint {
     }
 }
 
-/// Two checkpoints of which neither is a prefix of the other. It proves a fork, and so more than
-/// `max_faulty` broken enclaves, only if [`Fork::is_proved`].
+/// Two checkpoints of which neither is a prefix of the other. It proves a fork only if [`Fork::is_proved`],
+/// and more than `max_faulty` broken enclaves only if it also has no `lost_tail`.
 #[derive(Clone, Debug)]
 pub struct Fork {
     pub lower: TrustedCheckpoint,
     pub higher: TrustedCheckpoint,
+    /// A [`VerifyError::LostTail`], if `lower` is a recovery whose operators have signed that it may drop `higher`.
+    pub lost_tail: Option<VerifyError>,
 }
 
 impl Fork {
+    pub(crate) fn new(lower: TrustedCheckpoint, higher: TrustedCheckpoint) -> Self {
+        Self { lower, higher, lost_tail: None }
+    }
+
     /// Whether both checkpoints have a certificate. Otherwise the caller has supplied one of them,
     /// which may be damaged or of another ledger.
     pub fn is_proved(&self) -> bool {
@@ -58,6 +64,9 @@ impl fmt::Display for Fork {
             let Checkpoint { size, root } = side.checkpoint;
             format!("the {origin} checkpoint (size {size}, root {root})")
         });
+        if let Some(error) = &self.lost_tail {
+            return write!(formatter, "this client has verified {higher}, but {error}");
+        }
         match self.is_proved() {
             true => write!(formatter, "the ledger has forked: {lower} is not a prefix of {higher}"),
             false => write!(
@@ -108,6 +117,20 @@ impl Checkpoints {
         self.fork.get_or_insert_with(|| Arc::new(fork)).clone()
     }
 
+    /// C6: fails if a recovery of `epochs` with an unproved tail has ended the epoch of a tip below that tip.
+    /// No node can give a consistency proof for such a tip, or answer at its size.
+    pub fn check_unproved_tails(&mut self, epochs: &EpochChain) -> Result<(), Arc<Fork>> {
+        let find_fork = |tip: &TrustedCheckpoint| {
+            let certificate = tip.certificate.as_ref()?;
+            let error = epochs.check_position(certificate).err();
+            let lost_tail = Some(error.filter(|it| matches!(it, VerifyError::LostTail { .. }))?);
+            let end = &epochs.find_recovery_proof(certificate.header.epoch)?.certificate;
+            let end = epochs.verify_certificate(Certificate::clone(end)).ok()?;
+            Some(Fork { lower: end.into(), higher: tip.clone(), lost_tail })
+        };
+        self.tips.iter().find_map(find_fork).map_or(Ok(()), |fork| Err(self.record_fork(fork)))
+    }
+
     /// Records a certificate whose checkpoint is proved to extend `base`.
     pub fn record_extension(
         &mut self,
@@ -120,7 +143,7 @@ impl Checkpoints {
         match self.tips.binary_search_by_key(&size, |tip| tip.checkpoint.size) {
             Ok(index) if self.tips[index].checkpoint == new.checkpoint => self.tips[index] = new,
             Ok(index) => {
-                return Err(self.record_fork(Fork { lower: self.tips[index].clone(), higher: new }));
+                return Err(self.record_fork(Fork::new(self.tips[index].clone(), new)));
             }
             Err(index) => self.tips.insert(index, new),
         }

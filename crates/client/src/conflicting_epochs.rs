@@ -39,7 +39,10 @@ impl Node {
                 let certificate = self.read_unverified_certificate().await?;
                 let is_valid = served.verify_certificate(certificate.clone()).is_ok();
                 let result = known.verify_certificate(certificate);
-                let is_outside = matches!(result, Err(VerifyError::InvalidEpochChange(_)));
+                let is_outside = matches!(
+                    result,
+                    Err(VerifyError::InvalidEpochChange(_) | VerifyError::LostTail { .. })
+                );
                 return Ok((is_valid && is_outside).then_some(served));
             }
         }

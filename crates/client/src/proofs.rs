@@ -52,7 +52,13 @@ impl Client {
     /// with it, and unlike with `known_checkpoint`, a contradiction then proves a fork. Outside a
     /// Tokio runtime, the background consistency proofs start with the next verified response.
     pub fn record_certificate(&self, certificate: &VerifiedCertificate) -> Result<(), Error> {
-        Ok(self.record_extension(Checkpoint::empty(), certificate)?)
+        self.record_extension(Checkpoint::empty(), certificate)?;
+        Ok(self.check_unproved_tails()?)
+    }
+
+    fn check_unproved_tails(&self) -> Result<(), Arc<Fork>> {
+        let epochs = self.cluster().get_epochs();
+        self.0.checkpoints.lock().check_unproved_tails(&epochs)
     }
 
     /// Records a certificate whose checkpoint is proved to extend `base`.
@@ -97,7 +103,9 @@ impl Node {
             let known_epoch = cluster.get_committee().epoch();
             let request = proto::GetEpochProofsRequest { known_epoch: known_epoch.0 };
             let proofs = self.rpc.get_epoch_proofs(request).await?.into_inner().proofs;
-            for proof in cluster.resolve_epoch_proofs(known_epoch, &proofs).await? {
+            let proofs = cluster.resolve_epoch_proofs(known_epoch, &proofs).await?;
+            self.client.check_unproved_tails()?;
+            for proof in proofs {
                 let certificate =
                     cluster.get_certificate_cache().verify(&encode(&proof.certificate))?;
                 self.client.record_extension(Checkpoint::empty(), &certificate)?;
@@ -172,7 +180,8 @@ impl Node {
         };
         match Box::pin(self.get_prefix_of(new.checkpoint, old.checkpoint.size)).await {
             Ok(prefix) if prefix != old.checkpoint => {
-                let fork = Fork { lower: old.clone(), higher: new.clone() };
+                self.client.check_unproved_tails()?;
+                let fork = Fork::new(old.clone(), new.clone());
                 Err(self.client.0.checkpoints.lock().record_fork(fork).into())
             }
             _ => Err(error.into()),

@@ -1,19 +1,14 @@
-//! S3: marks a log that may lack a block that the node has voted for. Removes that marker, and that of
-//! release 0.3.0, once the log has every such block.
+//! S3, R2: removes the markers of a log that may lack a block that the node has voted for, once it has
+//! every such block.
 
 use std::path::{Path, PathBuf};
 
-use nuvale_api::files::{check_exists, replace_file};
+use nuvale_api::files::check_exists;
 use nuvale_consensus::{Input, Output, lacks_last_vote};
 use nuvale_enclave::{Counter, Request};
 use nuvale_execution::{LogRecord, Recovered};
 use nuvale_storage::get_dirty_marker_file;
-use nuvale_types::{Epoch, Height};
-
-/// C6: exists from a start after a wipe or a restore until the log is complete again.
-pub fn get_incomplete_marker_file(data_directory: &Path) -> PathBuf {
-    data_directory.join("log.incomplete")
-}
+use nuvale_types::Epoch;
 
 /// R2: has the time of the last restore, which also applies to an older key that is activated later. A vote
 /// removes it, because the node has then rejoined an epoch that precedes that key.
@@ -39,26 +34,6 @@ fn find_unlogged_epoch(recovered: &Recovered, counter: &Counter) -> Option<Epoch
     Some(counter.epoch).filter(|epoch| *epoch > recovered.state.committee().epoch())
 }
 
-/// Keeps the signs of a wipe or a restore, which the run erases. A lost counter alone is none. A failure is
-/// only logged, so that a node with a full disk still starts.
-pub fn mark_incomplete_log(
-    data_directory: &Path,
-    recovered: &Recovered,
-    counter: &Counter,
-    is_restored: bool,
-) {
-    let is_empty = recovered.state.get_epoch_and_height() == (Epoch(0), Height(0))
-        && recovered.uncommitted_blocks.is_empty();
-    let path = get_incomplete_marker_file(data_directory);
-    let is_behind =
-        lacks_last_vote(recovered, counter) || find_unlogged_epoch(recovered, counter).is_some();
-    if (is_restored || counter.has_lost_state && is_empty || is_behind)
-        && let Err(error) = replace_file(&path, &[])
-    {
-        tracing::warn!(%error, "cannot create {path:?}");
-    }
-}
-
 pub struct DirtyMarker {
     /// Empty once the log is clean.
     paths: Vec<PathBuf>,
@@ -76,8 +51,8 @@ pub struct DirtyMarker {
 
 impl DirtyMarker {
     pub fn new(data_directory: &Path, recovered: &Recovered, counter: &Counter) -> Self {
-        let paths = [get_dirty_marker_file, get_incomplete_marker_file, get_last_restore_file]
-            .map(|get_path| get_path(data_directory));
+        let paths =
+            [get_dirty_marker_file, get_last_restore_file].map(|get_path| get_path(data_directory));
         let mut marker = Self {
             paths: paths.into_iter().filter(|path| path.exists()).collect(),
             needs_vote: counter.has_lost_state || lacks_last_vote(recovered, counter),

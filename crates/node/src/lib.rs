@@ -51,9 +51,7 @@ mod stored_blocks;
 mod threads;
 mod timings;
 
-pub use self::dirty_marker::{
-    get_incomplete_marker_file, get_last_restore_file, has_unrecorded_restore,
-};
+pub use self::dirty_marker::{get_last_restore_file, has_unrecorded_restore};
 pub use self::enclave::EnclaveSource;
 pub use self::identity::MismatchError;
 pub use self::resources::{FaultInjector, NodeOptions, fetch_counter, get_restore_marker_file};

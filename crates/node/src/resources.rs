@@ -16,7 +16,7 @@ use nuvale_types::{Committee, Epoch, EpochChain, NodeId, NodeIdentity, SigningKe
 use tokio::net::TcpListener;
 
 use crate::descriptors::SocketLimits;
-use crate::dirty_marker::{get_last_restore_file, has_unrecorded_restore, mark_incomplete_log};
+use crate::dirty_marker::{get_last_restore_file, has_unrecorded_restore};
 use crate::enclave::{
     EnclaveClient, EnclaveExit, EnclaveSession, EnclaveSource, OpenedSession, SessionOptions,
 };
@@ -25,7 +25,7 @@ use crate::health::{SharedHealth, StartStep};
 use crate::identity::{IdentityCheck, MismatchError};
 use crate::listener::{bind_listener, derive_listen_address};
 use crate::membership::find_outgoing_committee;
-use crate::recovery_files::load_received_epochs;
+use crate::recovery_files::{is_block_voided, load_received_epochs};
 use crate::settings::NodeSettings;
 
 const ENCLAVE_START_TIMEOUT: Duration = Duration::from_secs(30);
@@ -104,6 +104,13 @@ impl Resources {
         let mut saved_proofs = options.known_epochs.proofs().iter();
         (saved_proofs.try_for_each(|proof| epochs.extend(proof.clone())))
             .context("cluster.epochs.json conflicts with the epochs in the data directory")?;
+        let (epoch, height) = storage.recovered.state.get_epoch_and_height();
+        anyhow::ensure!(
+            !is_block_voided(&epochs, (epoch, height)),
+            "the log in {:?} has committed block {height} of epoch {epoch}, which a recovery has dropped: \
+             keep that directory for the audit, and start the node with an earlier backup or an empty one",
+            options.data_directory
+        );
         // The log may show that the keys were replaced.
         options.build_check(&epochs).check_host_key(options.host_key.public_key())?;
 
@@ -112,7 +119,6 @@ impl Resources {
         let OpenedSession { session, identity, counter, attachments } =
             options.open_session(&epochs, is_restored)?;
         storage.recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
-        mark_incomplete_log(&options.data_directory, &storage.recovered, &counter, is_restored);
         // R2: the enclave has recorded the loss durably, so later starts need no declaration.
         if is_restored && counter.has_lost_state {
             record_restore(&options.data_directory, has_restore_marker);

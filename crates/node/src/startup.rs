@@ -57,7 +57,7 @@ use crate::peer::{
     Connector, Inbound, OpenConnection, PeerReaders, Peers, ReaderMailbox, run_peers,
 };
 use crate::progress::{CommittedSize, SharedActivity, SharedEvidence, SharedStatus};
-use crate::recovery_files::{get_received_epoch_file, is_block_voided, read_carried_blocks};
+use crate::recovery_files::{get_received_epoch_file, read_carried_blocks};
 use crate::repair::Repairer;
 use crate::resources::{NodeOptions, Resources};
 use crate::settings::NodeSettings;
@@ -118,12 +118,6 @@ pub async fn run_node(
     let (has_lost_state, max_client_connections) =
         (counter.has_lost_state, listeners.limits.client_connections);
     tracing::info!(%node_id, committed_size, has_lost_records, has_lost_state, max_client_connections, "starting");
-    if is_block_voided(&epochs, recovered.state.get_epoch_and_height()) {
-        tracing::error!(
-            "the log has committed blocks that the recovery plan lacks, so it cannot end its epoch: \
-             the node has run since its export, or has the log of a lost node"
-        );
-    }
 
     metrics.enclave_key_exposed.set(options.check_enclave_key_exposure().into());
     let (committee, committees) = watch::channel(recovered.state.committee().clone());

@@ -253,7 +253,7 @@ async fn direct_io_false_covers_the_log_and_the_counter() {
 }
 
 #[tokio::test]
-async fn an_export_without_the_counter_refuses_a_log_that_was_truncated_after_a_crash() {
+async fn an_export_refuses_a_log_that_was_truncated_after_a_crash() {
     const PAYLOAD: &str = "acknowledged with the vote of node 0";
     let mut cluster = TestCluster::start(4).await;
     cluster.kill_nodes(&[NodeId(3)]).unwrap();
@@ -262,7 +262,7 @@ async fn an_export_without_the_counter_refuses_a_log_that_was_truncated_after_a_
     let path = cluster.get_state_path(NodeId(0), StatePart::Data).join("log/0000000000.segment");
     let offset = memchr::memmem::find(&fs::read(&path).unwrap(), PAYLOAD.as_bytes()).unwrap();
     fs::File::options().write(true).open(path).unwrap().set_len(offset as u64).unwrap();
-    let export = "recovery export --cluster-dir . --node 0 --output 0.report --ignore-counter";
+    let export = "recovery export --cluster-dir . --node 0 --output 0.report";
     cluster.invoke_as_operator(export).expect_error(1, "has lost records").await;
 }
 

@@ -73,7 +73,7 @@ impl KnownEpochs {
 
 pub fn has_epoch_conflict(verdict: &Verdict) -> bool {
     let error = verdict.result.as_ref().err().and_then(|error| error.downcast_ref());
-    matches!(error, Some(VerifyError::InvalidEpochChange(_)))
+    matches!(error, Some(VerifyError::InvalidEpochChange(_) | VerifyError::LostTail { .. }))
 }
 
 /// The chains that end in each earlier epoch of `chain`, shortest first.

@@ -2,6 +2,5 @@
 
 mod epoch_changes;
 mod log_gaps;
-mod lost_writes;
 mod operations;
 mod storage;

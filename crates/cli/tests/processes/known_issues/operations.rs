@@ -13,9 +13,7 @@ use crate::reconfiguration::equivocation::{create_forked_cluster, prepare_plan};
 use crate::reconfiguration::lost_history::{
     recover_without_signed_loss, restore_backup_without_empty_blocks,
 };
-use crate::reconfiguration::outdated_logs::plan_with_outdated_log;
 use crate::storage::{alter_unread_payload, find_unread_payload, start_with_unread_entry};
-use crate::support::TestCluster;
 
 /// A node stores only blocks that a certificate commits.
 #[tokio::test]
@@ -74,19 +72,6 @@ async fn a_plan_accepts_an_equivocation_that_the_votes_of_the_survivors_decide()
     let is_planned = outcome.exit_code == Some(0);
     assert!(is_planned || outcome.stderr.contains("data is ambiguous"), "{}", outcome.stderr);
     expect_failure(is_planned);
-}
-
-/// The copy is of a clean stop. The other survivor was down, so no report has a vote that the copy lacks.
-#[tokio::test]
-async fn an_earlier_copy_of_a_data_directory_is_refused_without_its_counter() {
-    let is_correct = async {
-        let mut cluster = TestCluster::start(4).await;
-        let Some(plan) = plan_with_outdated_log(&mut cluster, NodeId(1)).await else { return true };
-        let outcome = plan.run().await;
-        assert!(matches!(outcome.exit_code, Some(0 | 1)), "{}", outcome.stderr);
-        outcome.exit_code == Some(1)
-    };
-    expect_failure(is_correct.await);
 }
 
 /// Readiness counts only known damage, and only node 3 has the entry intact.

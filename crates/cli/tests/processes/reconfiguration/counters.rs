@@ -8,6 +8,7 @@ use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 
 use super::disaster::format_export;
+use super::lost_state::check_export;
 use crate::support::{EXECUTABLE, Invocation, TIMEOUT, TestCluster, wait_until};
 use crate::system_faults::prepare_fault;
 
@@ -57,7 +58,7 @@ async fn a_rotation_after_an_interrupted_activation_keeps_the_listed_host_key() 
 
 /// The initial counter of node 3 has no vote, so it would accept any log of node 0.
 #[tokio::test]
-async fn an_export_refuses_the_counter_of_another_node() {
+async fn a_report_does_not_count_with_the_counter_of_another_node() {
     let (mut cluster, node_ids) = (TestCluster::create(4).await, [0, 3].map(NodeId));
     let [counter_file, other_file] =
         node_ids.map(|node_id| cluster.get_state_path(node_id, StatePart::Counter).join("counter"));
@@ -66,8 +67,7 @@ async fn an_export_refuses_the_counter_of_another_node() {
     cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
     fs::write(counter_file, other_counter).unwrap();
     let export = cluster.invoke_as_operator(&format_export(NodeId(0)));
-    export.expect_error(1, "belongs to the public key").await;
-    cluster.run_as_operator(&format!("{} --ignore-counter", format_export(NodeId(0)))).await;
+    check_export(export, Some("belongs to the public key")).await;
 }
 
 #[tokio::test]
@@ -175,7 +175,7 @@ async fn a_start_with_the_old_keys_does_not_hide_a_restore_from_the_activation()
         cluster.stop_nodes(&[node_id]).await.unwrap();
         cluster.run_as_operator(ACTIVATE_COMMAND).await;
         let export = cluster.invoke_as_operator(&format_export(node_id));
-        export.expect_error(1, "lost or restored").await;
+        check_export(export, Some("lost or restored")).await;
         cluster.start_and_wait().await;
     }
 }
@@ -198,7 +198,7 @@ async fn an_activation_that_finds_no_data_directory_does_not_hide_a_restore() {
     let _enclave = cluster.invoke_as_operator(start_service).spawn();
     wait_until("the enclave listens", async || cluster.resolve_path("0.sock").exists()).await;
     let export = cluster.invoke_as_operator(&(format_export(node_id) + " --enclave-socket 0.sock"));
-    export.expect_error(1, "lost or restored").await;
+    check_export(export, Some("lost or restored")).await;
 
     let log_file = fs::File::create(cluster.get_log_file(node_id)).unwrap();
     let start_node =

@@ -14,6 +14,7 @@ use tokio::task::JoinHandle;
 
 use super::disaster::{destroy_site, format_export, generate_replacements, install_plan};
 use super::false_reports::write_report;
+use super::lost_state::check_export;
 use crate::faults::recorded_load::{LoadShape, format_workload, get_committed_size};
 use crate::support::{Load, TIMEOUT, TestCluster, get_numbers, wait_until};
 
@@ -164,7 +165,8 @@ async fn wiped_nodes_join_and_the_last_holders_of_the_history_are_not_removed() 
 }
 
 #[tokio::test]
-async fn a_node_that_stops_right_after_its_adoption_counts_only_if_another_report_has_its_block() {
+async fn a_node_that_stops_right_after_its_adoption_gives_a_plan_only_if_another_report_has_its_block()
+ {
     let (mut cluster, _) = start_filled_cluster(5).await;
     let node_id = NodeId(0);
     cluster.kill_nodes(&[node_id]).unwrap();
@@ -182,10 +184,7 @@ async fn a_node_that_stops_right_after_its_adoption_counts_only_if_another_repor
     fs::remove_file(data_directory.join("joined-log.end")).unwrap();
     fs::remove_file(data_directory.join("joined-log.trailer")).unwrap();
     let export = format_export(node_id);
-    cluster.invoke_as_operator(&export).expect_error(1, "its log was wiped or restored").await;
-    // Without its votes, node 0 is like a new node.
-    cluster.wipe_state(node_id, &[StatePart::Counter]).unwrap();
-    cluster.run_as_operator(&format!("{export} --ignore-counter")).await;
+    check_export(cluster.invoke_as_operator(&export), Some("its log was wiped or restored")).await;
     // Node 2 stands for a survivor that has missed every block.
     let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();
     let host_key = read_key_file(cluster.get_directory().get_host_key_file(NodeId(2))).unwrap();
@@ -196,7 +195,7 @@ async fn a_node_that_stops_right_after_its_adoption_counts_only_if_another_repor
     let plan = format!("recovery plan --output plan.json {edits} 0.report");
     let refusal = cluster.invoke_as_operator(&format!("{plan} 2.report"));
     refusal.expect_error(1, "node 0 has logged no certificate since it joined").await;
-    cluster.run_as_operator(&format!("{plan} 1.report")).await;
+    cluster.run_as_operator(&format!("{plan} 1.report --accept-unproved-tail")).await;
 }
 
 #[tokio::test]

@@ -8,9 +8,16 @@ use nuvale_types::NodeId;
 use super::disaster::{format_export, install_plan};
 use crate::support::{Invocation, TIMEOUT, TestCluster, get_numbers, wait_until};
 
-fn invoke_export(cluster: &TestCluster, node_id: NodeId, options: &str) -> Invocation {
+pub fn invoke_export(cluster: &TestCluster, node_id: NodeId, options: &str) -> Invocation {
     fs::remove_file(cluster.resolve_path(&format!("{node_id}.report"))).ok();
     cluster.invoke_as_operator(&format!("{} {options}", format_export(node_id)))
+}
+
+/// Expects a report that counts as a survivor's, or one that does not because of `cause`.
+pub async fn check_export(export: Invocation, cause: Option<&str>) {
+    let stderr = export.run().await.expect_exit_code(0).stderr;
+    assert_eq!(stderr.contains("does not count as a survivor"), cause.is_some(), "{stderr}");
+    assert!(cause.is_none_or(|cause| stderr.contains(cause)), "expected {cause:?}: {stderr}");
 }
 
 #[tokio::test]
@@ -21,18 +28,20 @@ async fn intact_logs_recover_a_ledger_whose_nodes_have_all_lost_their_counters()
     cluster.kill_all_nodes();
     for &node_id in &node_ids {
         cluster.wipe_state(node_id, &[StatePart::Counter]).unwrap();
-        invoke_export(&cluster, node_id, "").expect_error(1, "has no counter").await;
+        check_export(invoke_export(&cluster, node_id, ""), Some("has no counter")).await;
         cluster.start_node(node_id).unwrap();
         cluster.wait_for_log(node_id, "has_lost_state=true").await;
         cluster.kill_all_nodes();
-        invoke_export(&cluster, node_id, "").expect_error(1, "was lost or restored").await;
-        invoke_export(&cluster, node_id, "--ignore-counter").run().await.expect_exit_code(0);
+        check_export(invoke_export(&cluster, node_id, ""), Some("was lost or restored")).await;
     }
     let reports: Vec<_> = node_ids.iter().map(|node_id| format!("{node_id}.report")).collect();
-    let mut edits = String::new();
+    let plan = format!("recovery plan --output plan.json {}", reports.join(" "));
+    let message = "the logs of nodes [0, 1, 2, 3] have no counter";
+    cluster.invoke_as_operator(&plan).expect_error(1, message).await;
+    let mut edits = "--accept-unproved-tail".to_owned();
     for node_id in &node_ids {
         let plan = format!("recovery plan --output plan.json {edits} {}", reports.join(" "));
-        let message = format!("node {node_id} was exported with --ignore-counter");
+        let message = format!("node {node_id} has no counter that proves its log complete");
         cluster.invoke_as_operator(&plan).expect_error(1, &message).await;
         let rotate = format!("rotate --cluster-dir . --node {node_id}");
         cluster.generate_part(&format!("{node_id}.toml"), &rotate).await;
@@ -65,10 +74,10 @@ async fn a_dirty_log_stays_incomplete_after_a_crash_and_the_loss_of_the_counter(
     cluster.start_node(node_id).unwrap();
     cluster.wait_for_log(node_id, "has_lost_state=true").await;
     cluster.stop_nodes(&[node_id]).await.unwrap();
-    let export = || invoke_export(&cluster, node_id, "--ignore-counter");
-    export().expect_error(1, "may lack the last blocks").await;
+    assert!(marker_file.exists());
+    check_export(invoke_export(&cluster, node_id, ""), Some("was lost or restored")).await;
     fs::remove_file(&marker_file).unwrap();
-    export().run().await.expect_exit_code(0);
+    check_export(invoke_export(&cluster, node_id, ""), Some("was lost or restored")).await;
 
     fs::write(&marker_file, "").unwrap();
     cluster.start_and_wait().await;
@@ -76,7 +85,7 @@ async fn a_dirty_log_stays_incomplete_after_a_crash_and_the_loss_of_the_counter(
 }
 
 #[tokio::test]
-async fn a_restored_log_gives_no_report_wherever_the_counter_is() {
+async fn a_restored_log_does_not_count_wherever_the_counter_is() {
     let (mut cluster, intact, restored) = (TestCluster::start(4).await, NodeId(0), NodeId(1));
     cluster.append_lines(0, "in the backup").await;
     cluster.kill_nodes(&[restored]).unwrap();
@@ -86,7 +95,7 @@ async fn a_restored_log_gives_no_report_wherever_the_counter_is() {
     cluster.append_lines(0, "needs the vote of the restored node").await;
     cluster.kill_all_nodes();
     cluster.roll_back_state(&backup).unwrap();
-    invoke_export(&cluster, restored, "").expect_error(1, "log was wiped or restored").await;
+    check_export(invoke_export(&cluster, restored, ""), Some("log was wiped or restored")).await;
 
     // As in a deployment, the node's user can read neither the enclave's key nor its counter.
     let mut enclaves = Vec::new();
@@ -102,13 +111,18 @@ async fn a_restored_log_gives_no_report_wherever_the_counter_is() {
         wait_until("the enclave listens", async || socket.exists()).await;
         fs::remove_file(cluster.get_directory().get_enclave_key_file(node_id)).unwrap();
     }
-    for (node_id, options, exit_code, message) in [
-        (intact, "", 1, "pass --enclave-socket"),
-        (intact, "--enclave-socket 0.sock", 0, "certified entries"),
-        (intact, "--enclave-socket 1.sock", 1, "It is the enclave key of node 1"),
-        (restored, "--enclave-socket 1.sock", 1, "log was wiped or restored"),
+    for (node_id, options, cause) in [
+        (intact, "", Some("pass --enclave-socket")),
+        (intact, "--enclave-socket 0.sock", None),
+        (restored, "--enclave-socket 1.sock", Some("log was wiped or restored")),
     ] {
-        invoke_export(&cluster, node_id, options).expect_error(exit_code, message).await;
+        check_export(invoke_export(&cluster, node_id, options), cause).await;
+    }
+    for (options, message) in [
+        ("--enclave-socket 1.sock", "It is the enclave key of node 1"),
+        ("--enclave-socket absent.sock", "absent.sock"),
+    ] {
+        invoke_export(&cluster, intact, options).expect_error(1, message).await;
     }
 }
 
@@ -120,9 +134,9 @@ async fn a_plan_does_not_depend_on_a_standby_node_that_has_lost_its_counter() {
     let mut receipts = cluster.append_lines(0, "before the disaster").await;
     cluster.kill_all_nodes();
     cluster.wipe_state(NodeId(5), &[StatePart::Counter]).unwrap();
-    invoke_export(&cluster, NodeId(5), "").expect_error(1, "has no counter").await;
-    for (node_id, options) in [(0, ""), (1, ""), (4, ""), (5, "--ignore-counter")] {
-        invoke_export(&cluster, NodeId(node_id), options).run().await.expect_exit_code(0);
+    check_export(invoke_export(&cluster, NodeId(5), ""), Some("has no counter")).await;
+    for node_id in [0, 1, 4].map(NodeId) {
+        check_export(invoke_export(&cluster, node_id, ""), None).await;
     }
     let edits = "--replace 2=4 --replace 3=5";
     for (reports, message) in [
@@ -164,9 +178,7 @@ async fn a_restore_marker_applies_to_one_start() {
         cluster.stop_nodes(&[node_id]).await.unwrap();
         let marker_file = cluster.get_state_path(node_id, StatePart::Data).join("restored");
         fs::write(&marker_file, "").unwrap();
-        for options in ["", "--ignore-counter"] {
-            invoke_export(&cluster, node_id, options).expect_error(1, "lost or restored").await;
-        }
+        check_export(invoke_export(&cluster, node_id, ""), Some("lost or restored")).await;
         cluster.start_and_wait().await;
         assert!(!marker_file.exists());
     }

@@ -1,19 +1,20 @@
-//! C6: a survivor whose data directory lacks its last votes, and whose counter is ignored.
+//! C6: a survivor whose data directory lacks its last votes.
 
 use std::fs;
 
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
+use serde_json::Value;
 
-use super::disaster::format_export;
-use crate::support::{Invocation, TIMEOUT, TestCluster, wait_until};
+use super::lost_state::{check_export, invoke_export};
+use crate::support::{Invocation, TIMEOUT, TestCluster};
 
-/// An entry commits while `absent_id` is down. Node 0 then gets a copy from an earlier clean stop.
-async fn roll_back_log(cluster: &mut TestCluster, absent_id: NodeId) {
+/// An entry commits while `absent_id` is down. Node 0 then gets a copy of `parts` from an earlier clean stop.
+async fn roll_back_node(cluster: &mut TestCluster, absent_id: NodeId, parts: &[StatePart]) {
     cluster.append_lines(0, "before the copy").await;
     cluster.stop_nodes(&[absent_id]).await.unwrap();
     cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
-    let copy = cluster.back_up_state(NodeId(0), &[StatePart::Data]).unwrap();
+    let copy = cluster.back_up_state(NodeId(0), parts).unwrap();
     cluster.start_node(NodeId(0)).unwrap();
     cluster.append_lines(0, "after the copy").await;
     let running_ids = Vec::from_iter((0..4).map(NodeId).filter(|id| *id != absent_id));
@@ -23,53 +24,44 @@ async fn roll_back_log(cluster: &mut TestCluster, absent_id: NodeId) {
     cluster.roll_back_state(&copy).unwrap();
 }
 
-pub fn invoke_export_without_counter(cluster: &TestCluster) -> Invocation {
-    cluster.invoke_as_operator(&(format_export(NodeId(0)) + " --ignore-counter"))
-}
-
-/// After [`roll_back_log`], node 0 loses its counter, and survives with node 1. Returns their `plan`, or
-/// `None` if the export refuses node 0.
-pub async fn plan_with_outdated_log(
-    cluster: &mut TestCluster,
-    absent_id: NodeId,
-) -> Option<Invocation> {
-    roll_back_log(cluster, absent_id).await;
-    cluster.wipe_state(NodeId(0), &[StatePart::Counter]).unwrap();
-    invoke_export_without_counter(cluster).run().await.exit_code.filter(|code| *code == 0)?;
-    cluster.run_as_operator(&format_export(NodeId(1))).await;
-    let edits =
-        cluster.generate_nodes(&[4, 5, 6]).await + " --replace 0=4 --replace 2=5 --replace 3=6";
-    Some(
-        cluster.invoke_as_operator(&format!(
-            "recovery plan --output plan.json {edits} 0.report 1.report"
-        )),
-    )
+/// Nodes 0 and 1 survive. `cause` says why the report of node 0 does not count.
+pub async fn invoke_plan(cluster: &TestCluster, cause: Option<&str>) -> Invocation {
+    check_export(invoke_export(cluster, NodeId(0), ""), cause).await;
+    check_export(invoke_export(cluster, NodeId(1), ""), None).await;
+    cluster.invoke_as_operator("recovery plan --output plan.json 0.report 1.report")
 }
 
 #[tokio::test]
-async fn a_plan_does_not_count_a_log_that_lacks_a_certified_vote_of_its_node() {
+async fn a_plan_does_not_count_a_machine_image_that_lacks_a_certified_vote_of_its_node() {
     let mut cluster = TestCluster::start(4).await;
-    let plan = plan_with_outdated_log(&mut cluster, NodeId(3)).await.unwrap();
+    roll_back_node(&mut cluster, NodeId(3), &[StatePart::Data, StatePart::Counter]).await;
+    let plan = invoke_plan(&cluster, None).await;
     plan.expect_error(1, "the logs of nodes [0] lack blocks for which").await;
 }
 
+/// The other survivor was down, so only the counter shows the restore.
 #[tokio::test]
-async fn an_ignored_counter_that_is_readable_still_shows_an_earlier_copy() {
+async fn an_earlier_copy_does_not_count_with_its_counter_or_without() {
     let mut cluster = TestCluster::start(4).await;
-    roll_back_log(&mut cluster, NodeId(1)).await;
-    invoke_export_without_counter(&cluster).expect_error(1, "its log was wiped or restored").await;
+    roll_back_node(&mut cluster, NodeId(1), &[StatePart::Data]).await;
+    for cause in ["its log was wiped or restored", "it has no counter"] {
+        let plan = invoke_plan(&cluster, Some(cause)).await;
+        plan.expect_error(1, "the logs of nodes [0] have no counter").await;
+        cluster.wipe_state(NodeId(0), &[StatePart::Counter]).ok();
+    }
 }
 
-/// Node 0 crashes before the update of `log.end`, and loses its last write. Node 1 was down.
-pub async fn lose_last_write() -> TestCluster {
+/// Node 0 crashes before the update of `log.end`, and loses its last write. Node 1 was down. Returns the
+/// receipts of an entry that both have, and of one that neither has.
+pub async fn lose_last_write() -> (TestCluster, [Value; 2]) {
     const LOST_PAYLOAD: &str = "acknowledged with the vote of node 0";
     let mut cluster = TestCluster::start(4).await;
-    cluster.append_lines(0, "on both survivors").await;
+    let mut receipts = cluster.append_lines(0, "on both survivors").await;
     cluster.stop_nodes(&[0, 1].map(NodeId)).await.unwrap();
     let data_directory = cluster.get_state_path(NodeId(0), StatePart::Data);
     let end_bytes = fs::read(data_directory.join("log.end")).unwrap();
     cluster.start_node(NodeId(0)).unwrap();
-    cluster.append_lines(0, LOST_PAYLOAD).await;
+    receipts.extend(cluster.append_lines(0, LOST_PAYLOAD).await);
     cluster.kill_all_nodes();
     fs::write(data_directory.join("log.end"), end_bytes).unwrap();
     let segment_file = data_directory.join("log/0000000000.segment");
@@ -77,28 +69,24 @@ pub async fn lose_last_write() -> TestCluster {
     let offset = memchr::memmem::find(&bytes, LOST_PAYLOAD.as_bytes()).unwrap();
     bytes[offset..].fill(0);
     fs::write(segment_file, bytes).unwrap();
-
-    let export = cluster.invoke_as_operator(&format_export(NodeId(0)));
-    export.expect_error(1, "its log was wiped or restored").await;
-    cluster
+    let export = invoke_export(&cluster, NodeId(0), "");
+    check_export(export, Some("its log was wiped or restored")).await;
+    (cluster, receipts.try_into().unwrap())
 }
 
 #[tokio::test]
-async fn a_lost_write_that_a_counter_has_shown_is_refused_without_that_counter() {
-    let mut cluster = lose_last_write().await;
-    cluster.start_node(NodeId(0)).unwrap();
-    let marker_file = cluster.get_state_path(NodeId(0), StatePart::Data).join("log.incomplete");
-    wait_until("the start has compared the log", async || marker_file.exists()).await;
-    cluster.kill_all_nodes();
+async fn a_crashed_log_without_its_last_writes_does_not_count_without_its_counter() {
+    let (cluster, _) = lose_last_write().await;
     cluster.wipe_state(NodeId(0), &[StatePart::Counter]).unwrap();
-    invoke_export_without_counter(&cluster).expect_error(1, "has not voted since").await;
+    let plan = invoke_plan(&cluster, Some("it has no counter")).await;
+    plan.expect_error(1, "epoch 0 has 1 survivors, expected at least 2").await;
 }
 
 #[tokio::test]
-async fn a_start_does_not_hide_a_wipe_or_a_declared_restore_from_an_export_without_the_counter() {
+async fn a_node_that_was_wiped_or_restored_counts_only_once_it_has_voted_again() {
     for is_wiped in [false, true] {
         let mut cluster = TestCluster::start(4).await;
-        roll_back_log(&mut cluster, NodeId(1)).await;
+        roll_back_node(&mut cluster, NodeId(1), &[StatePart::Data]).await;
         let data_directory = cluster.get_state_path(NodeId(0), StatePart::Data);
         match is_wiped {
             true => cluster.wipe_state(NodeId(0), &[StatePart::Data]).unwrap(),
@@ -108,16 +96,17 @@ async fn a_start_does_not_hide_a_wipe_or_a_declared_restore_from_an_export_witho
         cluster.start_node(NodeId(0)).unwrap();
         cluster.wait_for_log(NodeId(0), "has_lost_state=true").await;
         cluster.kill_all_nodes();
-        invoke_export_without_counter(&cluster).expect_error(1, "has not voted since").await;
+        check_export(invoke_export(&cluster, NodeId(0), ""), Some("has not voted since")).await;
 
         cluster.start_and_wait().await;
         cluster.kill_all_nodes();
-        invoke_export_without_counter(&cluster).run().await.expect_exit_code(0);
+        check_export(invoke_export(&cluster, NodeId(0), ""), None).await;
     }
 }
 
+/// A standby node's counter enters an epoch without a vote when it clears its lost state.
 #[tokio::test]
-async fn a_restored_standby_node_is_exported_without_its_counter_once_it_has_rejoined() {
+async fn a_wiped_log_is_unproved_if_its_counter_has_a_later_epoch_but_no_vote() {
     let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(4));
     cluster.start_standby_nodes(&[4]).await;
     cluster.wait_until_active(TIMEOUT).await.unwrap();
@@ -125,34 +114,12 @@ async fn a_restored_standby_node_is_exported_without_its_counter_once_it_has_rej
     cluster.start_restored_node(node_id).unwrap();
     cluster.wait_until_active(TIMEOUT).await.unwrap();
     cluster.kill_all_nodes();
-    cluster.wipe_state(node_id, &[StatePart::Counter]).unwrap();
-    cluster.run_as_operator(&(format_export(node_id) + " --ignore-counter")).await;
-}
+    check_export(invoke_export(&cluster, node_id, ""), None).await;
 
-/// A standby node's counter enters an epoch without a vote when it clears its lost state.
-#[tokio::test]
-async fn a_start_marks_a_wiped_log_whose_counter_has_a_later_epoch_but_no_vote() {
-    for catches_up in [false, true] {
-        let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(4));
-        cluster.start_standby_nodes(&[4]).await;
-        cluster.wait_until_active(TIMEOUT).await.unwrap();
-        cluster.kill_nodes(&[node_id]).unwrap();
-        cluster.start_restored_node(node_id).unwrap();
-        cluster.wait_until_active(TIMEOUT).await.unwrap();
-        let stopped_ids = if catches_up { vec![node_id] } else { cluster.list_running_nodes() };
-        cluster.kill_nodes(&stopped_ids).unwrap();
-        cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
-        fs::write(cluster.get_log_file(node_id), "").unwrap();
-        cluster.start_node(node_id).unwrap();
-        cluster.wait_for_log(node_id, "has_lost_state=false").await;
-        let marker_file = cluster.get_state_path(node_id, StatePart::Data).join("log.incomplete");
-        wait_until("the log has the epoch", async || !catches_up || !marker_file.exists()).await;
-        cluster.kill_all_nodes();
-        cluster.wipe_state(node_id, &[StatePart::Counter]).unwrap();
-        let export = cluster.invoke_as_operator(&(format_export(node_id) + " --ignore-counter"));
-        match catches_up {
-            true => export.expect_error(0, "epoch 1").await,
-            false => export.expect_error(1, "has not voted since").await,
-        };
-    }
+    cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
+    fs::write(cluster.get_log_file(node_id), "").unwrap();
+    cluster.start_node(node_id).unwrap();
+    cluster.wait_for_log(node_id, "has_lost_state=false").await;
+    cluster.kill_all_nodes();
+    check_export(invoke_export(&cluster, node_id, ""), Some("its log was wiped or restored")).await;
 }

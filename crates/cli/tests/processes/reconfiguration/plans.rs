@@ -72,47 +72,32 @@ async fn prepare_pending_removal() -> PendingRemoval {
     PendingRemoval { cluster, plan_command, receipts, lost_ids, removed_ids }
 }
 
-/// Returns the cluster and a `plan` command, whose reports precede the commit of the change and of an entry.
-/// They simulate those of survivors that were cut off. The operators have no proof of the change.
-pub async fn commit_entry_after_pending_removal() -> (TestCluster, String) {
-    let PendingRemoval { mut cluster, plan_command, .. } = prepare_pending_removal().await;
-    cluster.start_all_nodes().unwrap();
-    let submit = "configuration submit --timeout 60s --min-history-copies 0 change.json";
-    cluster.run_as_operator(submit).await;
+/// The reports precede the commit of the change and of an entry, like those of survivors that were cut off.
+#[tokio::test]
+async fn a_plan_refuses_a_pending_change_with_too_few_survivors_whether_or_not_it_has_committed() {
+    let PendingRemoval { mut cluster, plan_command: plan, .. } = prepare_pending_removal().await;
+    let message = "epoch 1 has 1 survivors, expected at least 2";
+    cluster.invoke_as_operator(&plan).expect_error(1, message).await;
+    commit_pending_removal(&mut cluster).await;
     cluster.append_lines(0, "in the new epoch").await;
     cluster.kill_all_nodes();
+    cluster.invoke_as_operator(&plan).expect_error(1, message).await;
     fs::remove_file(cluster.resolve_path("cluster.epochs.json")).unwrap();
-    (cluster, plan_command)
+    cluster.invoke_as_operator(&plan).expect_error(1, message).await;
 }
 
-#[tokio::test]
-async fn a_plan_completes_no_change_whose_voters_have_too_few_survivors() {
-    let PendingRemoval { mut cluster, plan_command: plan, .. } = prepare_pending_removal().await;
-    cluster.invoke_as_operator(&plan).expect_error(1, "that change, there are 1 survivors").await;
-    let other_epoch = cluster.invoke_as_operator(&format!("{plan} --confirm-empty-epoch 2"));
-    let outcome = other_epoch.expect_error(1, "pass --confirm-empty-epoch 1").await;
-    assert!(outcome.stderr.contains("a receipt of epoch 1 or later"), "{}", outcome.stderr);
-
-    cluster.run_as_operator(&format!("{plan} --confirm-empty-epoch 1")).await;
-    cluster.sign_with_quorum("plan.json").await;
-    fs::rename(cluster.resolve_path("plan.json"), cluster.resolve_path("first.json")).unwrap();
-
-    // The change commits after the export, and `submit` saves its proof.
+async fn commit_pending_removal(cluster: &mut TestCluster) {
     cluster.start_all_nodes().unwrap();
     cluster
         .run_as_operator("configuration submit --timeout 60s --min-history-copies 0 change.json")
         .await;
-    let confirmed = cluster.invoke_as_operator(&format!("{plan} --confirm-empty-epoch 1"));
-    confirmed.expect_error(1, "a change has committed and started epoch 1").await;
-    let install = cluster.invoke_as_operator("recovery install first.json");
-    install.expect_error(1, "a change has committed and ended epoch 0").await;
 }
 
 /// Installs both plans, and starts the nodes. The removed survivors return.
-async fn recover_with_empty_epoch(removal: &mut PendingRemoval) {
+async fn recover_with_unproved_epoch(removal: &mut PendingRemoval) {
     let PendingRemoval { cluster, plan_command, lost_ids, removed_ids, .. } = removal;
     let nodes = cluster.get_genesis().nodes.clone();
-    let mut plan = format!("{plan_command} --confirm-empty-epoch 1");
+    let mut plan = format!("{plan_command} --accept-unproved-tail");
     for (lost_id, removed_id) in lost_ids.iter().zip(&*removed_ids) {
         let part = BTreeMap::from([("nodes", [&nodes[usize::from(removed_id.0)]])]);
         let part_file = format!("node-{removed_id}.toml");
@@ -130,28 +115,40 @@ async fn recover_with_empty_epoch(removal: &mut PendingRemoval) {
     cluster.start_and_wait().await;
 }
 
-/// The lost nodes have committed blocks without entries in the confirmed epoch. Returns a lost node and a survivor.
-pub async fn recover_with_voided_blocks() -> (TestCluster, [NodeId; 2]) {
+/// The change commits, and the lost nodes commit blocks in its epoch, which no survivor sees. The operators
+/// have saved its proof.
+#[tokio::test]
+async fn a_backup_with_blocks_of_an_unproved_epoch_is_a_signed_loss_and_starts_no_node() {
     let mut removal = prepare_pending_removal().await;
     let cluster = &mut removal.cluster;
     let survivor_ids = cluster.list_nodes().into_iter().filter(|id| !removal.lost_ids.contains(id));
     let parts = [StatePart::Data, StatePart::Counter];
     let backups = Vec::from_iter(survivor_ids.map(|id| cluster.back_up_state(id, &parts).unwrap()));
-    cluster.start_all_nodes().unwrap();
-    let submit = "configuration submit --timeout 60s --min-history-copies 0 change.json";
-    cluster.run_as_operator(submit).await;
+    commit_pending_removal(cluster).await;
     let node_ids = cluster.list_running_nodes();
     cluster.stop_nodes(&node_ids).await.unwrap();
     backups.iter().for_each(|backup| cluster.roll_back_state(backup).unwrap());
-    fs::remove_file(cluster.resolve_path("cluster.epochs.json")).unwrap();
-    recover_with_empty_epoch(&mut removal).await;
-    (removal.cluster, [removal.lost_ids[0], removal.removed_ids[0]])
+    recover_with_unproved_epoch(&mut removal).await;
+    let (mut cluster, [lost_id, node_id]) =
+        (removal.cluster, [removal.lost_ids[0], removal.removed_ids[0]]);
+    cluster.append_lines(0, "after the recovery").await;
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+
+    let audit = format!("audit --data-dir nodes/{node_id}/data --data-dir nodes/{lost_id}/data");
+    let message = "(lost_tail)";
+    cluster.invoke_as_operator(&audit).expect_error(1, message).await;
+    cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
+    let [backup, data_directory] =
+        [lost_id, node_id].map(|id| cluster.get_state_path(id, StatePart::Data));
+    fs::rename(backup, data_directory).unwrap();
+    let start = cluster.invoke_in_directory(&format!("node --node {node_id} --restored"));
+    start.expect_error(2, "of epoch 1, which a recovery has dropped").await;
 }
 
 #[tokio::test]
 async fn survivors_that_a_pending_change_removes_recover_the_ledger() {
     let mut removal = prepare_pending_removal().await;
-    recover_with_empty_epoch(&mut removal).await;
+    recover_with_unproved_epoch(&mut removal).await;
     let PendingRemoval { cluster, mut receipts, .. } = removal;
     receipts.extend(cluster.append_lines(0, "after the recovery").await);
     assert_eq!(get_numbers(&receipts, "position"), [0, 3]);
@@ -164,7 +161,7 @@ async fn survivors_that_a_pending_change_removes_recover_the_ledger() {
 async fn a_plan_completes_a_pending_change_that_removes_every_survivor() {
     let PendingRemoval { cluster, removed_ids, .. } = prepare_pending_removal().await;
     let reports = removed_ids.iter().map(|node_id| format!(" {node_id}.report"));
-    let plan = "recovery plan --output plan.json --confirm-empty-epoch 1".to_owned()
+    let plan = "recovery plan --output plan.json --accept-unproved-tail".to_owned()
         + &reports.collect::<String>();
     let output = cluster.invoke_as_operator(&plan).run().await.expect_exit_code(0);
     assert!(output.stdout.contains("epoch 0 to 1"), "{}", output.stdout);
@@ -266,36 +263,19 @@ async fn a_report_of_the_previous_recovery_is_refused() {
     cluster.run_as_operator(&plan).await;
 }
 
-/// The rollback and the moved file simulate a survivor that has received the proof, and was then cut off.
 #[tokio::test]
-async fn a_proof_that_only_a_survivor_has_refutes_the_confirmation_of_an_empty_epoch() {
-    let PendingRemoval { mut cluster, plan_command, removed_ids, .. } =
-        prepare_pending_removal().await;
-    let (node_id, plan_command) = (removed_ids[0], plan_command + " --confirm-empty-epoch 1");
-    cluster.run_as_operator(&plan_command).await;
-    cluster.sign_with_quorum("plan.json").await;
-    fs::rename(cluster.resolve_path("plan.json"), cluster.resolve_path("first.json")).unwrap();
-    let backup = cluster.back_up_state(node_id, &[StatePart::Data, StatePart::Counter]).unwrap();
-    cluster.start_all_nodes().unwrap();
-    let submit = "configuration submit --timeout 60s --min-history-copies 0 change.json";
-    cluster.run_as_operator(submit).await;
+async fn an_export_refuses_damaged_files_of_saved_epochs() {
+    let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(0));
     cluster.kill_all_nodes();
-    cluster.roll_back_state(&backup).unwrap();
-    let received_file =
-        cluster.get_state_path(node_id, StatePart::Data).join("recovery.epochs.json");
-    fs::write(&received_file, "[{").unwrap();
-    cluster.invoke_as_operator(&format_export(node_id)).expect_error(2, "replace the file").await;
-    fs::rename(cluster.resolve_path("cluster.epochs.json"), received_file).unwrap();
-    fs::write(cluster.resolve_path("cluster.epochs.json"), "[{").unwrap();
-    cluster.invoke_as_operator(&format_export(node_id)).expect_error(2, "replace the file").await;
-    fs::remove_file(cluster.resolve_path("cluster.epochs.json")).unwrap();
-    for is_first_plan_installed in [false, true] {
-        if is_first_plan_installed {
-            cluster.run_as_operator("recovery install first.json").await;
-        }
-        fs::remove_file(cluster.resolve_path(&format!("{node_id}.report"))).unwrap();
-        cluster.run_as_operator(&format_export(node_id)).await;
-        let plan = cluster.invoke_as_operator(&plan_command);
-        plan.expect_error(1, "a change has committed and started epoch 1").await;
+    let data_directory = cluster.get_state_path(node_id, StatePart::Data);
+    for path in
+        [data_directory.join("recovery.epochs.json"), cluster.resolve_path("cluster.epochs.json")]
+    {
+        fs::write(&path, "[{").unwrap();
+        cluster
+            .invoke_as_operator(&format_export(node_id))
+            .expect_error(2, "replace the file")
+            .await;
+        fs::remove_file(path).unwrap();
     }
 }

@@ -1,0 +1,87 @@
+//! C6: operators resume a ledger whose survivors do not prove its tail, and sign that.
+
+use std::fs;
+
+use nuvale_testkit::local_cluster::StatePart;
+use nuvale_types::NodeId;
+use serde_json::{Value, json};
+
+use super::disaster::install_plan;
+use super::lost_state::{check_export, invoke_export};
+use super::outdated_logs::{invoke_plan, lose_last_write};
+use crate::support::{TIMEOUT, TestCluster, get_numbers};
+
+const LOSS_MESSAGE: &str = "acknowledged entries of epoch 0 from position 1 on may be lost";
+
+fn save_receipt(cluster: &TestCluster, name: &str, receipt: &Value) {
+    fs::write(cluster.resolve_path(name), format!("{receipt}\n")).unwrap();
+}
+
+#[tokio::test]
+async fn clients_and_audits_report_an_acknowledged_entry_that_a_signed_plan_has_dropped() {
+    let (mut cluster, [kept, lost]) = lose_last_write().await;
+    save_receipt(&cluster, "kept.jsonl", &kept);
+    save_receipt(&cluster, "lost.jsonl", &lost);
+    cluster.wipe_state(NodeId(0), &[StatePart::Counter]).unwrap();
+    let plan = invoke_plan(&cluster, Some("it has no counter")).await;
+    plan.expect_error(1, "pass --accept-unproved-tail").await;
+
+    let edits = cluster.generate_nodes(&[4, 5, 6]).await
+        + " --replace 0=4 --replace 2=5 --replace 3=6 --accept-unproved-tail --receipts lost.jsonl";
+    install_plan(&cluster, &["0.report".into(), "1.report".into()], &edits).await;
+    let diff = cluster.invoke_as_operator("configuration diff plan.json").run().await;
+    assert!(diff.expect_exit_code(0).stdout.contains("UNPROVED TAIL"));
+    cluster.start_and_wait().await;
+
+    cluster.run_as_operator("verify kept.jsonl").await;
+    let outcome = cluster.invoke_as_operator("verify lost.jsonl").run().await.expect_exit_code(1);
+    assert!((outcome.stdout + &outcome.stderr).contains(LOSS_MESSAGE));
+    let audit = "audit --json --timeout 60s --key auditor.key --receipts";
+    let summary = &cluster.invoke_as_operator(&format!("{audit} kept.jsonl")).read_json().await[0];
+    assert_eq!(summary["unproved_tails"], json!([{ "epoch": 0, "position": 1 }]));
+    let audit = cluster.invoke_as_operator(&format!("{audit} lost.jsonl"));
+    let outcome = audit.expect_error(1, LOSS_MESSAGE).await;
+    assert_eq!(outcome.parse_lines()[0]["finding"]["kind"], "lost_tail");
+
+    // The member's checkpoint file has the certificate of the lost entry.
+    let append = cluster.invoke_as_member(0, "append").with_input("after the recovery\n");
+    append.expect_error(1, LOSS_MESSAGE).await;
+}
+
+#[tokio::test]
+async fn backups_of_all_nodes_prove_no_tail_although_no_restore_is_declared() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.append_lines(0, "in the backups").await;
+    let node_ids = cluster.list_nodes();
+    cluster.stop_nodes(&node_ids).await.unwrap();
+    let back_up = |node_id: &NodeId| cluster.back_up_state(*node_id, &[StatePart::Data]).unwrap();
+    let backups = Vec::from_iter(node_ids.iter().map(back_up));
+    cluster.start_and_wait().await;
+    cluster.append_lines(0, "after the backups").await;
+    cluster.kill_all_nodes();
+    for (node_id, backup) in node_ids.into_iter().zip(backups) {
+        cluster.wipe_state(node_id, &[StatePart::Counter]).unwrap();
+        cluster.roll_back_state(&backup).unwrap();
+        check_export(invoke_export(&cluster, node_id, ""), Some("it has no counter")).await;
+    }
+    let plan = "recovery plan --output plan.json 0.report 1.report 2.report 3.report";
+    cluster.invoke_as_operator(plan).expect_error(1, "epoch 0 has 0 survivors").await;
+}
+
+#[tokio::test]
+async fn a_standby_node_alone_resumes_the_ledger() {
+    let mut cluster = TestCluster::start(4).await;
+    let mut receipts = cluster.append_lines(0, "before the disaster").await;
+    cluster.start_standby_nodes(&[4]).await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster.stop_nodes(&[NodeId(4)]).await.unwrap();
+    cluster.kill_all_nodes();
+    check_export(invoke_export(&cluster, NodeId(4), ""), None).await;
+    let edits = cluster.generate_nodes(&[5, 6, 7]).await
+        + " --replace 0=4 --replace 1=5 --replace 2=6 --replace 3=7 --accept-unproved-tail";
+    install_plan(&cluster, &["4.report".into()], &edits).await;
+    cluster.start_and_wait().await;
+    receipts.extend(cluster.append_lines(0, "after the recovery").await);
+    assert_eq!(get_numbers(&receipts, "position"), [0, 3]);
+    cluster.verify_from_genesis(&receipts).await;
+}
