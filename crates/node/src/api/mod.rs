@@ -139,7 +139,8 @@ impl Ledger for Service {
         request: Request<GetBlockTimesRequest>,
     ) -> Reply<GetBlockTimesResponse> {
         let call = Call::start(&self.served, &request)?;
-        Ok(Response::new(times::get_block_times(call, request.into_inner()).await?))
+        let request = request.into_inner();
+        Ok(Response::new(times::get_block_times(call, &self.block_requester, request).await?))
     }
 
     async fn get_consistency_proof(

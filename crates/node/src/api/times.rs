@@ -1,10 +1,11 @@
-//! The methods about block times. Every honest node gives the same answer, which has no proof.
+//! The methods about block times. Every honest node gives the same answer.
 
 use std::time::{Duration, UNIX_EPOCH};
 
 use nuvale_api::proto;
 use nuvale_consensus::Input;
 use nuvale_storage::BlockSpan;
+use nuvale_types::BlockTime;
 use nuvale_types::limits::MAX_READ_LEAVES;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -19,10 +20,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const NEXT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node whose clock is ahead of the leader's waits this long for a block with its own time.
 const CURRENT_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
-/// B7.
+/// A close and an anchor (B5) may take longer than the `wait_ms` that suffices for a node to catch up.
+const MIN_WAIT: Duration = Duration::from_millis(600);
+/// B7 and T1.
 const BLOCK_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 
-/// B7: asks the replica for a block, at a rate that no client can raise.
+/// B7: asks the replica for a block, at a rate that no client can raise. The replica limits closes (T1).
 pub struct BlockRequester {
     events: EventSender,
     allowed_at: Mutex<Instant>,
@@ -54,29 +57,75 @@ impl BlockRequester {
     }
 }
 
-/// Waits for a committed block at or after `until_ms`. A ledger that is in use needs no request.
+fn get_deadline(freshness: proto::Freshness) -> Instant {
+    Instant::now() + get_wait(freshness).max(MIN_WAIT)
+}
+
+/// Polls `is_reached` until `deadline`, and returns its last result. A ledger that is in use needs no
+/// request, so those start with the second poll.
+async fn request_blocks_until<Poll: Future<Output = Result<bool, Status>>>(
+    requester: &BlockRequester,
+    deadline: Instant,
+    is_reached: impl Fn() -> Poll,
+) -> Result<bool, Status> {
+    let mut has_waited = false;
+    while !is_reached().await? {
+        if Instant::now() >= deadline {
+            return Ok(false);
+        }
+        if std::mem::replace(&mut has_waited, true) {
+            requester.request_block(Instant::now());
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(true)
+}
+
+/// T3: waits until the first `size` leaves have final times.
+async fn wait_for_block_times(
+    call: &Call,
+    requester: &BlockRequester,
+    size: u64,
+    deadline: Instant,
+) -> Result<(), Status> {
+    let is_dated =
+        || call.read_briefly(0, move |reader| Ok(reader.ledger().get_dated_size()? >= size));
+    request_blocks_until(requester, deadline, is_dated).await?.then_some(()).ok_or_else(|| {
+        Status::unavailable("the newest entries have no block time until a later block commits")
+    })
+}
+
+/// T4: waits until the range that ends at `until_ms` is complete. Returns a size that covers it.
 async fn wait_until_complete(
     call: &Call,
     requester: &BlockRequester,
     until_ms: u64,
     deadline: Instant,
-) -> Result<(), Status> {
-    let is_complete =
-        || call.read_briefly(0, move |reader| Ok(reader.get_tip_time_ms()? >= until_ms));
-    let mut has_waited = false;
-    while !is_complete().await? {
-        let has_expired = Instant::now() >= deadline;
-        if std::mem::replace(&mut has_waited, true) || has_expired {
-            requester.request_block(Instant::now());
+) -> Result<u64, Status> {
+    let mut request_at = Instant::now();
+    let size = loop {
+        let (close, now) = (call.served.ledger.get_close_state(), Instant::now());
+        if close.until_ms >= until_ms {
+            break close.size;
         }
-        if has_expired {
-            return Err(Status::unavailable(
-                "the time range is still open, because no block from after its end is committed",
-            ));
+        if call.read_briefly(0, |reader| reader.get_tip_time_ms()).await? >= until_ms {
+            break call.served.ledger.get_certificate().map_or(0, |it| it.checkpoint().size);
+        }
+        if now >= deadline {
+            return Err(Status::unavailable(format!(
+                "the time range is still open: the nodes have not closed {}, which takes a quorum \
+                 and clocks that have passed that time",
+                BlockTime::from_timestamp_ms(until_ms)
+            )));
+        }
+        // Each call sends its own requests, so that one for a future time delays no other.
+        if now >= request_at {
+            request_at = now + BLOCK_REQUEST_INTERVAL;
+            requester.request_block(now);
         }
         sleep(POLL_INTERVAL).await;
-    }
-    Ok(())
+    };
+    wait_for_block_times(call, requester, size, deadline).await.map(|()| size)
 }
 
 /// A node that has just been cut off is still ready, but it commits nothing.
@@ -96,7 +145,9 @@ pub async fn wait_for_next_commit(call: &Call, requester: &BlockRequester) -> Re
     }
     // After a partition, the first commits are those that the node has missed.
     let deadline = Instant::now() + CURRENT_BLOCK_TIMEOUT;
-    wait_until_complete(call, requester, start_time_ms, deadline).await.ok();
+    let is_current =
+        || call.read_briefly(0, move |reader| Ok(reader.get_tip_time_ms()? >= start_time_ms));
+    request_blocks_until(requester, deadline, is_current).await.ok();
     call.check_role()
 }
 
@@ -107,12 +158,14 @@ pub async fn find_positions(
 ) -> Result<proto::FindPositionsResponse, Status> {
     let proto::FindPositionsRequest { freshness, since_ms, until_ms, require_complete } = request;
     let freshness = freshness.unwrap_or_default();
-    let deadline = Instant::now() + get_wait(freshness);
+    let deadline = get_deadline(freshness);
     call.wait_for_size(freshness).await?;
-    if require_complete {
-        wait_until_complete(&call, requester, until_ms, deadline).await?;
-    }
-    let size = if require_complete { u64::MAX } else { freshness.min_size };
+    let size = if require_complete {
+        wait_until_complete(&call, requester, until_ms, deadline).await?
+    } else {
+        wait_for_block_times(&call, requester, freshness.min_size, deadline).await?;
+        freshness.min_size
+    };
     let ranges = call
         .read_ledger(MAX_RESPONSE_BYTES, move |reader| {
             reader.find_positions(since_ms..until_ms, size)
@@ -125,6 +178,7 @@ pub async fn find_positions(
 
 pub async fn get_block_times(
     call: Call,
+    requester: &BlockRequester,
     request: proto::GetBlockTimesRequest,
 ) -> Result<proto::GetBlockTimesResponse, Status> {
     let (freshness, mut positions) = (request.freshness.unwrap_or_default(), request.positions);
@@ -141,7 +195,9 @@ pub async fn get_block_times(
              which is {range:?}"
         )));
     }
+    let (deadline, size) = (get_deadline(freshness), positions[positions.len() - 1] + 1);
     call.wait_for_size(freshness).await?;
+    wait_for_block_times(&call, requester, size, deadline).await?;
     let spans = call
         .read_ledger(MAX_RESPONSE_BYTES, move |reader| {
             reader.list_block_spans(positions.iter().copied())

@@ -129,7 +129,9 @@ impl Sampler {
         let wall_time_ms = now.as_millis() as i64 + sources.clock.measure_wall_offset_ms();
         let median_ms = status.find_median_time_ms(view.node_id, wall_time_ms);
         let measure_block_time_offset = |median_ms| {
-            Duration::from_millis(sources.ledger.estimate_block_time_ms().saturating_sub(median_ms))
+            Duration::from_millis(
+                sources.ledger.get_close_state().until_ms.saturating_sub(median_ms),
+            )
         };
         Measurements {
             state: match status.state {

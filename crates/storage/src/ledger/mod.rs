@@ -13,7 +13,6 @@ mod durable_size;
 mod entries;
 mod gap_repair;
 mod history;
-mod lost_times;
 mod missing_positions;
 mod pacer;
 mod payloads;
@@ -30,6 +29,7 @@ mod scrubber;
 mod splitter;
 mod status;
 mod time_index;
+mod time_indexer;
 mod times;
 mod uncommitted_blocks;
 mod verifier;
@@ -58,7 +58,7 @@ pub use reader::LedgerReader;
 use recent_batches::RecentBatches;
 use replacement::SegmentReplacement;
 pub use status::StorageStatus;
-use time_index::TimeIndex;
+use time_indexer::LedgerTimes;
 pub use times::BlockSpan;
 pub use verifier::{CopyVerifier, VerificationError, VerificationProgress};
 pub use writer::LedgerWriter;
@@ -95,9 +95,7 @@ pub struct Ledger {
     page_cache: Arc<PageCache>,
     /// By epoch and height.
     header_cache: Arc<Cache<(Epoch, u64), Header>>,
-    time_index: Mutex<TimeIndex>,
-    /// The content of its file, or `None` for a part of the history.
-    saved_time_index: Mutex<Option<TimeIndex>>,
+    times: LedgerTimes,
     recent_batches: RwLock<RecentBatches>,
     damaged_blocks: Mutex<BTreeSet<(Epoch, Height)>>,
     damaged_pages: Mutex<BTreeSet<(TableId, u64)>>,
@@ -146,8 +144,7 @@ impl Ledger {
             snapshot_bounds: Mutex::new(snapshot_bounds),
             page_cache,
             header_cache,
-            time_index: Mutex::default(),
-            saved_time_index: Mutex::default(),
+            times: LedgerTimes::default(),
             recent_batches: RwLock::default(),
             damaged_blocks: Mutex::default(),
             damaged_pages: Mutex::default(),

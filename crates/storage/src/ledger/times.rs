@@ -1,12 +1,9 @@
 //! Finds entries by the times of their blocks, and those times by position.
-//!
-//! A *block time* is the highest time of the headers from the block that ended the previous epoch up to
-//! the block itself. Whatever a later header says, its entries thus join no range that has ended.
 
-use std::cmp::Reverse;
 use std::ops::Range;
 
-use nuvale_types::{Epoch, Header, Height};
+use nuvale_types::merkle::{Frontier, Subtree, SubtreeSource};
+use nuvale_types::{Checkpoint, Epoch, Header, Height};
 
 use super::time_index::Run;
 use super::{Ledger, LedgerReader};
@@ -23,15 +20,6 @@ pub struct BlockSpan {
 }
 
 impl Ledger {
-    /// Call it before the block becomes readable.
-    pub(super) fn record_header(&self, header: &Header) {
-        // A recovery block has no time, and the runs end at the heights of `list_last_heights`.
-        if !header.is_recovery() {
-            self.time_index.lock().insert_header(header);
-        }
-        self.header_cache.insert((header.epoch, header.height.0), *header);
-    }
-
     /// Per epoch, the height of the last committed block that a leader proposed.
     pub(super) fn list_last_heights(&self) -> Vec<u64> {
         // C3: the history may end an epoch at another block than the snapshot's proof does.
@@ -53,37 +41,27 @@ impl Ledger {
 }
 
 impl LedgerReader<'_> {
-    /// The time in the last committed header of the current epoch, or 0. No later block has an earlier
-    /// block time. That does not hold for the blocks that follow the last leaf of an ended epoch (C3).
+    /// The time in the last committed header of the current epoch, or 0.
     pub fn get_tip_time_ms(self) -> Result<u64, StorageError> {
         let last_heights = self.ledger.list_last_heights();
         let epoch = Epoch(last_heights.len() as u64 - 1);
         match last_heights[epoch.0 as usize] {
             0 => Ok(0),
-            height => self.get_header_time_ms(epoch, height),
+            height => Ok(self.get_first_header(epoch, height..height + 1)?.timestamp_ms),
         }
     }
 
-    /// The positions below `size` whose block times are within `times_ms`, in ascending order.
+    /// The positions below `size` whose block times are within `times_ms`, in ascending order. `size` is at
+    /// most [`Ledger::get_dated_size`].
     pub fn find_positions(
         self,
         times_ms: Range<u64>,
         size: u64,
     ) -> Result<Vec<Range<u64>>, StorageError> {
-        let (runs, mut ranges) = (self.ledger.list_runs()?, Vec::<Range<u64>>::new());
-        let mut ended_runs = &runs[..0];
-        for runs in runs.chunk_by(|left, right| left.epoch == right.epoch) {
-            let ended_runs = std::mem::replace(&mut ended_runs, runs);
-            let start = self.find_first_height(ended_runs, runs, times_ms.start)?;
-            let end = self.find_first_height(ended_runs, runs, times_ms.end)?;
-            if start >= end {
-                continue;
-            }
-            let get_position = |height| match height {
-                1 => Ok(self.get_proposed_size_before(runs[0].epoch)),
-                _ => self.get_size_before(runs[0].epoch, height),
-            };
-            let range = get_position(start)?..get_position(end)?.min(size);
+        let mut ranges = Vec::<Range<u64>>::new();
+        for run in self.ledger.list_runs(size)?.iter().filter(|run| run.positions.start < size) {
+            let range = self.find_first_position(run, times_ms.start)?
+                ..self.find_first_position(run, times_ms.end)?.min(size);
             match ranges.last_mut() {
                 _ if range.is_empty() => {}
                 Some(last) if last.end == range.start => last.end = range.end,
@@ -93,39 +71,53 @@ impl LedgerReader<'_> {
         Ok(ranges)
     }
 
-    /// The first height of one epoch's `runs` whose block time is at least `time_ms`, or their end.
-    fn find_first_height(
-        self,
-        ended_runs: &[Run],
-        runs: &[Run],
-        time_ms: u64,
-    ) -> Result<u64, StorageError> {
-        if time_ms <= runs[0].first_ms
-            || self.ledger.precedes_lost_leaf(ended_runs, time_ms)
-            || time_ms <= self.get_start_time_ms(ended_runs, time_ms)?
+    /// T5: the shortest prefix with every leaf whose block time is before `time_ms`. No leaf from `size` on
+    /// may be such a one, and `size` is at most [`Ledger::get_dated_size`].
+    pub fn find_cutoff(self, time_ms: u64, size: u64) -> Result<Checkpoint, StorageError> {
+        for run in self.ledger.list_runs(size)?.iter().rev().filter(|it| it.positions.start < size)
         {
-            return Ok(1);
-        }
-        for run in runs.iter().filter(|run| time_ms <= run.last_ms) {
-            let is_late = |header: &Header| header.timestamp_ms >= time_ms;
-            let height = self.search_heights(run.epoch, run.heights.clone(), is_late)?;
-            if height < run.heights.end {
-                return Ok(height);
+            let end = self.find_first_position(run, time_ms)?;
+            if end > run.positions.start {
+                let hashes = Subtree::cover_range(0..end).map(|it| self.get_subtree_hash(it));
+                let frontier = Frontier::from_hashes(end, hashes.collect::<Result<_, _>>()?);
+                return Ok(frontier.expect("the subtrees cover the size").compute_checkpoint());
             }
         }
-        Ok(runs[runs.len() - 1].heights.end)
+        Ok(Checkpoint::empty())
     }
 
-    /// The blocks that appended the ascending `positions`.
+    /// The first position of `run` whose block time is at least `time_ms`, or its end.
+    fn find_first_position(self, run: &Run, time_ms: u64) -> Result<u64, StorageError> {
+        if time_ms <= run.first_ms || run.positions.is_empty() {
+            return Ok(run.positions.start);
+        }
+        if time_ms > run.last_ms {
+            return Ok(run.positions.end);
+        }
+        if run.is_lost {
+            return Err(StorageError::MissingHistory);
+        }
+        // The first block has `first_ms`, so the result has a predecessor in the run.
+        let is_late = |header: &Header| header.timestamp_ms >= time_ms;
+        let height = self.search_heights(run.epoch, run.heights.clone(), is_late)?;
+        Ok(self.get_first_header(run.epoch, height - 1..height)?.checkpoint.size)
+    }
+
+    /// The blocks that appended the ascending `positions`, which are below [`Ledger::get_dated_size`].
     pub fn list_block_spans(
         self,
         positions: impl IntoIterator<Item = u64>,
     ) -> Result<Vec<BlockSpan>, StorageError> {
-        let (runs, mut spans) = (self.ledger.list_runs()?, Vec::<BlockSpan>::new());
-        let (mut headers, mut run_index, mut timestamp_ms) = (None, None, 0);
+        let (runs, mut spans) = (self.ledger.list_runs(0)?, Vec::<BlockSpan>::new());
+        let mut headers = None;
         for position in positions {
             if spans.last().is_some_and(|span| position < span.end_position) {
                 continue;
+            }
+            let run = runs.get(runs.partition_point(|run| run.positions.end <= position));
+            let run = run.ok_or(StorageError::IncompleteTimeIndex)?;
+            if run.is_lost {
+                return Err(StorageError::MissingHistory);
             }
             let mut nearby = headers.iter_mut().flatten().take(MAX_SCANNED_HEADERS);
             let is_match = |header: &Result<Header, _>| {
@@ -136,49 +128,10 @@ impl LedgerReader<'_> {
                 header => header,
             };
             let Some(header) = header.transpose()? else { break };
-            let block = (header.epoch, header.height.0);
-            let index = runs.partition_point(|run| (run.epoch, run.heights.end) <= block);
-            if run_index.replace(index) != Some(index) {
-                timestamp_ms = self.get_block_time_ms(&header, &runs[..index])?;
-            }
-            timestamp_ms = timestamp_ms.max(header.timestamp_ms);
+            let timestamp_ms = run.get_block_time_ms(header.timestamp_ms);
             spans.push(BlockSpan { end_position: header.checkpoint.size, timestamp_ms });
         }
         Ok(spans)
-    }
-
-    /// Reads no other header unless times have decreased.
-    fn get_block_time_ms(self, header: &Header, earlier_runs: &[Run]) -> Result<u64, StorageError> {
-        let (ended_runs, runs) =
-            earlier_runs.split_at(earlier_runs.partition_point(|run| run.epoch < header.epoch));
-        let mut time_ms = header.timestamp_ms;
-        time_ms = time_ms.max(self.get_start_time_ms(ended_runs, time_ms)?);
-        let mut runs = Vec::from_iter(runs.iter().filter(|run| run.last_ms > time_ms));
-        runs.sort_unstable_by_key(|run| Reverse(run.last_ms));
-        for run in runs {
-            if run.last_ms > time_ms {
-                time_ms = time_ms.max(self.get_header_time_ms(run.epoch, run.heights.end - 1)?);
-            }
-        }
-        Ok(time_ms)
-    }
-
-    /// The time at which the epoch after `ended_runs` starts: that of the header with the last leaf, or
-    /// after a disaster of the last header. It may be given as 0 if it is below `min_time_ms`.
-    fn get_start_time_ms(self, ended_runs: &[Run], min_time_ms: u64) -> Result<u64, StorageError> {
-        let Some(Run { epoch, heights, .. }) = ended_runs.last() else { return Ok(0) };
-        let mut runs = ended_runs.iter().rev().take_while(|run| run.epoch == *epoch);
-        if runs.all(|run| run.last_ms < min_time_ms) {
-            return Ok(0);
-        }
-        let size = self.get_size_before(epoch.next(), 1)?;
-        let has_last_leaf = |header: &Header| header.checkpoint.size >= size;
-        let height = self.search_heights(*epoch, 1..heights.end - 1, has_last_leaf)?;
-        self.get_header_time_ms(*epoch, height)
-    }
-
-    fn get_header_time_ms(self, epoch: Epoch, height: u64) -> Result<u64, StorageError> {
-        Ok(self.get_first_header(epoch, height..height + 1)?.timestamp_ms)
     }
 
     /// The header of the block that appended `position`, and all later ones.
@@ -219,40 +172,15 @@ impl LedgerReader<'_> {
 
     /// The first of `heights` for which `is_reached` holds, or their end. For a recent block it reads no
     /// archived header.
-    fn search_heights(
+    pub(super) fn search_heights(
         self,
         epoch: Epoch,
         heights: Range<u64>,
         is_reached: impl Fn(&Header) -> bool,
     ) -> Result<u64, StorageError> {
         self.search_local_first(heights, |reader, height| {
-            reader.probe_header(epoch, height, &is_reached)
+            Ok(is_reached(&reader.get_first_header(epoch, height..height + 1)?))
         })
-    }
-
-    /// The size after the last block that a leader proposed before `epoch`. Any later leaf before `epoch`
-    /// is a recovery record, which has the time of the next proposed block.
-    fn get_proposed_size_before(self, epoch: Epoch) -> u64 {
-        let epochs = self.ledger.get_epochs();
-        let mut blocks =
-            (0..epoch.0).rev().filter_map(|it| epochs.find_last_proposed_block(Epoch(it)));
-        blocks.find(|block| block.height > Height(0)).map_or(0, |block| block.checkpoint.size)
-    }
-
-    fn get_size_before(self, epoch: Epoch, height: u64) -> Result<u64, StorageError> {
-        if let Some(size) = self.ledger.find_lost_size(epoch, height - 1) {
-            return Ok(size);
-        }
-        if height > 1 {
-            return Ok(self.get_first_header(epoch, height - 1..height)?.checkpoint.size);
-        }
-        let epochs = self.ledger.get_epochs();
-        Ok(epochs
-            .get_committee(epoch)
-            .expect("the epoch has started")
-            .genesis_block()
-            .checkpoint
-            .size)
     }
 
     /// If it must read the disk, it also caches further headers of `heights`.
@@ -262,9 +190,6 @@ impl LedgerReader<'_> {
         heights: Range<u64>,
     ) -> Result<Header, StorageError> {
         if let Some(header) = self.ledger.header_cache.get(&(epoch, heights.start)) {
-            return Ok(header);
-        }
-        if let Some(header) = self.ledger.find_lost_header(epoch, heights.start) {
             return Ok(header);
         }
         self.check_disk_access()?;

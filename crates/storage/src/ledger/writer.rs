@@ -16,7 +16,7 @@ use super::pending_snapshots::PendingSnapshots;
 use super::repairer::start_repairer;
 use super::scrubber::{start_archive_scrubbers, start_scrubbers};
 use super::splitter::start_splitter;
-use super::time_index::start_time_indexer;
+use super::time_indexer::start_time_indexer;
 use crate::archive::ArchiveWriter;
 use crate::log::{Catalog, locate_batches};
 use crate::snapshot::{Snapshot, SnapshotWriter, estimate_replay_cost};
@@ -94,7 +94,9 @@ impl LedgerWriter {
                 .transpose()?,
             _splitter: start_splitter(ledger.clone()).transpose()?,
             _time_indexer: (role == StoreRole::Current)
-                .then(|| start_time_indexer(ledger.clone(), options.time_index_save_interval))
+                .then(|| {
+                    start_time_indexer(ledger.clone(), &state, options.time_index_save_interval)
+                })
                 .transpose()?,
             role,
             replay_segment,
@@ -135,9 +137,7 @@ impl LedgerWriter {
         let extents = self.ledger.log.catalog.lock().apply_commit(commit, &self.state);
         if self.role == StoreRole::Current {
             self.retain_batches(commit, &extents);
-            for block in &commit.blocks {
-                self.ledger.record_header(&block.full_block.block.header);
-            }
+            self.ledger.record_commit_times(commit, &self.state);
         }
         let mut index = self.ledger.index.write();
         index.apply_commit(commit, &extents, &self.state);

@@ -54,10 +54,17 @@ pub struct TestNode {
 
 impl TestNode {
     pub fn open(directory: &Path, options: StorageOptions) -> Self {
+        Self::open_with_genesis(directory, build_genesis(), options)
+    }
+
+    pub fn open_with_genesis(
+        directory: &Path,
+        genesis: Committee,
+        options: StorageOptions,
+    ) -> Self {
         let (sender, durable_counts) = mpsc::channel();
         let on_durable = move |result| drop(sender.send(result));
-        let storage =
-            nuvale_storage::open(directory, build_genesis(), options, on_durable).unwrap();
+        let storage = nuvale_storage::open(directory, genesis, options, on_durable).unwrap();
         Self { storage, durable_counts, appended_count: 0 }
     }
 

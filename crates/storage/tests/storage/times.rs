@@ -1,26 +1,51 @@
 //! Searches by time, and the certificates of later receipts.
 
 use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 
 use nuvale_execution::fixtures::ChainBuilder;
 use nuvale_execution::{Commit, ExecutedBlock, FullBlock, LogRecord};
-use nuvale_storage::{Ledger, StorageError, install_join_snapshot};
-use nuvale_test_support::expect_failure;
-use nuvale_types::fixtures::{derive_operator_key, sign_configuration_record};
-use nuvale_types::{Batch, ConfigurationRecord, Position, RecoveryPlan};
+use nuvale_storage::{Ledger, RecordKind, StorageError, StorageOptions, install_join_snapshot};
+use nuvale_types::encoding::encode;
+use nuvale_types::fixtures::{
+    build_committee_with_version, derive_operator_key, sign_configuration_record,
+};
+use nuvale_types::{
+    Batch, Checkpoint, Committee, ConfigurationRecord, FormatVersion, Position, RecoveryPlan,
+};
 
 use crate::harness::{
-    History, TestNode, build_genesis, build_options, build_records, build_stream, flip_bit,
+    History, MEMBER_COUNT, TestNode, build_options, build_records, build_stream, flip_bit,
     get_segment_path, read_records, wait_until,
 };
 use crate::join::build_snapshot;
 
-/// Returns the history and each leaf's block time. The epoch ends with each hundredth block.
-fn build_history(times_ms: impl IntoIterator<Item = u64>) -> (History, Vec<u64>) {
-    let (mut history, mut leaf_times_ms) = (History::with_blocks(0), Vec::new());
-    let mut block_time_ms = 0;
-    for (index, timestamp_ms) in times_ms.into_iter().enumerate() {
+fn build_empty_history(version: FormatVersion) -> History {
+    History {
+        builder: ChainBuilder::new(build_genesis_with(version)),
+        commits: vec![],
+        leaves: vec![],
+    }
+}
+
+fn build_genesis_with(version: FormatVersion) -> Committee {
+    build_committee_with_version(4, MEMBER_COUNT, version)
+}
+
+fn open_node(directory: &Path, version: FormatVersion) -> TestNode {
+    TestNode::open_with_genesis(directory, build_genesis_with(version), build_options())
+}
+
+/// Returns the history and each leaf's block time. The epoch ends with each hundredth block. Each header names
+/// its parent as `prepared`, and an empty block follows the last one.
+fn build_history_with(
+    version: FormatVersion,
+    times_ms: impl IntoIterator<Item = u64>,
+) -> (History, Vec<u64>) {
+    let (mut history, mut leaf_times_ms) = (build_empty_history(version), Vec::new());
+    let (times_ms, mut previous_ms) = (Vec::from_iter(times_ms), 0);
+    for (index, &timestamp_ms) in times_ms.iter().enumerate() {
         history.builder.timestamp_ms = timestamp_ms;
         let ends_epoch = index % 100 == 99;
         if ends_epoch {
@@ -28,20 +53,38 @@ fn build_history(times_ms: impl IntoIterator<Item = u64>) -> (History, Vec<u64>)
         } else {
             history.add_blocks(1)
         }
-        block_time_ms = timestamp_ms.max(block_time_ms);
+        let block_time_ms = match (version, ends_epoch) {
+            (FormatVersion::V1, _) => timestamp_ms.max(previous_ms),
+            (_, true) => timestamp_ms.max(previous_ms).min(times_ms[index + 1]),
+            (_, false) => timestamp_ms,
+        };
         leaf_times_ms.resize(history.leaves.len(), block_time_ms);
-        if ends_epoch {
-            block_time_ms = timestamp_ms;
-        }
+        previous_ms = if ends_epoch { timestamp_ms } else { block_time_ms };
     }
+    history.add_empty_blocks(1);
     (history, leaf_times_ms)
+}
+
+fn build_history(times_ms: impl IntoIterator<Item = u64>) -> (History, Vec<u64>) {
+    build_history_with(FormatVersion::LATEST, times_ms)
+}
+
+fn wait_for_block_times(ledger: &Ledger, size: u64) {
+    wait_until("the leaves have times", || ledger.get_dated_size().is_ok_and(|it| it >= size));
+}
+
+fn build_irregular_times() -> impl Iterator<Item = u64> {
+    (0..250).map(|index| match index {
+        30 | 170..180 | 199 => 1 << 60,
+        10 | 120 => index / 2 + 8,
+        60..70 | 100 | 200..205 | 230 => 3,
+        _ => index / 2,
+    })
 }
 
 fn assert_searches(ledger: &Ledger, leaf_times_ms: &[u64]) {
     let (reader, size) = (ledger.get_reader(), leaf_times_ms.len() as u64 - 3);
-    wait_until("the time index is complete", || {
-        !matches!(reader.find_positions(0..1, size), Err(StorageError::IncompleteTimeIndex))
-    });
+    wait_for_block_times(ledger, leaf_times_ms.len() as u64);
     for since_ms in (0..130).step_by(7) {
         for times_ms in
             [since_ms..since_ms, since_ms..since_ms + 1, since_ms..99, since_ms..u64::MAX]
@@ -52,6 +95,11 @@ fn assert_searches(ledger: &Ledger, leaf_times_ms: &[u64]) {
                 (0..size).filter(|position| times_ms.contains(&leaf_times_ms[*position as usize]));
             assert!(ranges.into_iter().flatten().eq(expected), "{times_ms:?}");
         }
+    }
+    for time_ms in 0..130 {
+        let last_position = leaf_times_ms.iter().rposition(|it| *it < time_ms);
+        let cutoff = reader.find_cutoff(time_ms, leaf_times_ms.len() as u64).unwrap();
+        assert_eq!(cutoff.size, last_position.map_or(0, |it| it as u64 + 1), "{time_ms}");
     }
     let mut actual = leaf_times_ms[..5].to_vec();
     for span in reader.list_block_spans(5..size).unwrap() {
@@ -70,27 +118,74 @@ fn assert_searches(ledger: &Ledger, leaf_times_ms: &[u64]) {
 
 #[test]
 fn a_search_is_exact_with_any_times_and_any_state_of_the_index_file() {
-    let (history, leaf_times_ms) = build_history((0..250).map(|index| match index {
-        30 | 170..180 => 1 << 60,
-        10 | 120 => index / 2 + 8,
-        60..70 | 100 | 200..205 | 230 => 3,
-        _ => index / 2,
-    }));
-    let directory = tempfile::tempdir().unwrap();
-    let (open_node, path) = (
-        || TestNode::open(directory.path(), build_options()),
-        directory.path().join("index/times"),
-    );
-    open_node().commit(&history.commits[..65]);
-    let outdated = fs::read(&path).unwrap();
-    let mut node = open_node();
-    node.commit(&history.commits[65..]);
-    assert_searches(&node.storage.ledger, &leaf_times_ms);
-    drop(node);
-    for content in [fs::read(&path).unwrap(), outdated, b"damaged".to_vec()] {
-        fs::write(&path, content).unwrap();
-        assert_searches(&open_node().storage.ledger, &leaf_times_ms);
+    for version in [FormatVersion::V1, FormatVersion::V2] {
+        let (history, leaf_times_ms) = build_history_with(version, build_irregular_times());
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("index/times");
+        open_node(directory.path(), version).commit(&history.commits[..65]);
+        let outdated = fs::read(&path).unwrap();
+        let mut node = open_node(directory.path(), version);
+        node.commit(&history.commits[65..]);
+        assert_searches(&node.storage.ledger, &leaf_times_ms);
+        drop(node);
+        for content in [fs::read(&path).unwrap(), outdated, b"damaged".to_vec()] {
+            fs::write(&path, content).unwrap();
+            assert_searches(&open_node(directory.path(), version).storage.ledger, &leaf_times_ms);
+        }
     }
+}
+
+#[test]
+fn a_cutoff_has_the_root_of_its_block() {
+    let ((history, _), directory) = (build_history([10, 20, 30]), tempfile::tempdir().unwrap());
+    let mut node = TestNode::open(directory.path(), build_options());
+    node.commit(&history.commits);
+    let reader = node.storage.ledger.get_reader();
+    let cutoffs = [10, 20, 21].map(|time_ms| reader.find_cutoff(time_ms, node.get_size()).unwrap());
+    let [first, second] = [0, 1].map(|index| history.commits[index].certificate.checkpoint());
+    assert_eq!(cutoffs, [Checkpoint::empty(), first, second]);
+}
+
+/// Replaces the content of `index/times` with what releases up to 0.7.0 wrote for `history`.
+fn write_legacy_index(path: &Path, history: &History) {
+    let headers = Vec::from_iter(history.iter_blocks().map(|it| it.block.header));
+    let runs = headers
+        .chunk_by(|left, right| {
+            left.epoch == right.epoch && left.timestamp_ms <= right.timestamp_ms
+        })
+        .map(|run| (run[0], run[run.len() - 1]))
+        .map(|(first, last)| {
+            (first.epoch, first.height, last.height.next(), first.timestamp_ms, last.timestamp_ms)
+        });
+    // The magic number, the version and the ID of the log.
+    let mut bytes = fs::read(path).unwrap()[..20].to_vec();
+    bytes[8] = 1;
+    bytes.extend(encode(&Vec::from_iter(runs)));
+    bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn the_index_of_an_earlier_release_gives_the_same_times_without_a_read_of_every_header() {
+    let mut times_ms = Vec::from_iter(build_irregular_times());
+    times_ms[199] = 110;
+    let (mut history, mut leaf_times_ms) = build_history_with(FormatVersion::V1, times_ms);
+    history.builder.timestamp_ms = 126;
+    history.add_empty_blocks(3000);
+    history.add_blocks(1);
+    leaf_times_ms.resize(history.leaves.len(), 126);
+    let directory = tempfile::tempdir().unwrap();
+    open_node(directory.path(), FormatVersion::V1).commit(&history.commits);
+    // After a snapshot, a start replays no block.
+    let options = StorageOptions { snapshot_interval_bytes: 0, ..build_options() };
+    TestNode::open_with_genesis(directory.path(), build_genesis_with(FormatVersion::V1), options);
+    write_legacy_index(&directory.path().join("index/times"), &history);
+    // No search probes this block, and an index that read its header would stop there.
+    let blocks =
+        read_records(directory.path()).into_iter().filter(|it| it.kind == RecordKind::Block);
+    let offset = Vec::from_iter(blocks)[2902].extent.offset;
+    flip_bit(&get_segment_path(directory.path(), offset.segment), u64::from(offset.byte) + 40);
+    assert_searches(&open_node(directory.path(), FormatVersion::V1).storage.ledger, &leaf_times_ms);
 }
 
 #[test]
@@ -110,7 +205,7 @@ fn an_entry_gets_the_first_record_or_justification_that_commits_it() {
             .for_each(|commit| node.storage.ledger_writer.apply_commit(commit).unwrap());
         let positions = Vec::from_iter((0..node.get_size()).map(Position));
         let mut start = 0;
-        for commit in &history.commits {
+        for commit in &history.commits[..30] {
             let group = node
                 .storage
                 .ledger
@@ -127,23 +222,18 @@ fn an_entry_gets_the_first_record_or_justification_that_commits_it() {
 }
 
 #[test]
-fn no_later_header_adds_an_entry_to_a_range_that_the_tip_has_ended() {
-    let (history, _) = build_history((0..110).map(|index| match index {
-        50 | 100..103 => 3,
-        _ => 10 + index,
-    }));
+fn no_later_header_changes_a_time_that_was_served() {
+    let (history, leaf_times_ms) = build_history(build_irregular_times());
     let directory = tempfile::tempdir().unwrap();
-    let (mut node, mut answers) = (TestNode::open(directory.path(), build_options()), Vec::new());
+    let mut node = TestNode::open(directory.path(), build_options());
     for commit in history.commits.chunks(1) {
         node.commit(commit);
-        let reader = node.storage.ledger.get_reader();
-        let times_ms = 0..reader.get_tip_time_ms().unwrap();
-        answers.push((times_ms.clone(), reader.find_positions(times_ms, u64::MAX).unwrap()));
-    }
-    assert_eq!(answers.last().unwrap().0, 0..119);
-    for (times_ms, expected) in answers {
-        let reader = node.storage.ledger.get_reader();
-        assert_eq!(reader.find_positions(times_ms, u64::MAX).unwrap(), expected);
+        let (ledger, size) = (&node.storage.ledger, node.get_size());
+        let dated_size = ledger.get_dated_size().unwrap();
+        assert_eq!(ledger.get_reader().list_block_spans([size - 1]).is_ok(), dated_size == size);
+        for span in ledger.get_reader().list_block_spans(dated_size.checked_sub(1)).unwrap() {
+            assert_eq!(span.timestamp_ms, leaf_times_ms[dated_size as usize - 1]);
+        }
     }
 }
 
@@ -177,19 +267,25 @@ pub fn commit_recovery(builder: &mut ChainBuilder) -> Commit {
 
 #[test]
 fn a_recovery_record_has_the_next_block_time_before_and_after_a_restart() {
-    let (mut builder, mut commits) = (ChainBuilder::new(build_genesis()), Vec::new());
+    // The last block before a recovery is no anchor, so the next one bounds its time.
+    assert_times_around_recoveries(FormatVersion::V2, [10, 10, 20, 30, 30, 30, 30, 30, 60]);
+    assert_times_around_recoveries(FormatVersion::V1, [10, 10, 20, 50, 50, 50, 50, 50, 60]);
+}
+
+fn assert_times_around_recoveries(version: FormatVersion, leaf_times_ms: [u64; 9]) {
+    let (mut builder, mut commits) = (ChainBuilder::new(build_genesis_with(version)), Vec::new());
     // The clocks are ahead before the last recovery.
     for (recovery_count, timestamp_ms) in [(1, 10), (0, 20), (2, 50), (1, 30), (0, 60)] {
         commits.extend((0..recovery_count).map(|_| commit_recovery(&mut builder)));
         builder.timestamp_ms = timestamp_ms;
         commits.push(builder.commit_entries(build_stream(0, 0), &["entry"]));
     }
-    let leaf_times_ms = [10, 10, 20, 50, 50, 50, 50, 50, 60];
+    commits.push(builder.commit_batches(Vec::new()));
     let assert_times = |node: &TestNode| {
         let reader = node.storage.ledger.get_reader();
-        wait_until("the time index is complete", || reader.find_positions(0..1, 0).is_ok());
+        wait_for_block_times(&node.storage.ledger, 9);
         for since_ms in (0..70).step_by(10) {
-            let positions = reader.find_positions(since_ms..since_ms + 10, u64::MAX).unwrap();
+            let positions = reader.find_positions(since_ms..since_ms + 10, 9).unwrap();
             let expected = (0..9).filter(|position| leaf_times_ms[*position as usize] == since_ms);
             assert!(positions.into_iter().flatten().eq(expected), "since_ms is {since_ms}");
         }
@@ -198,112 +294,69 @@ fn a_recovery_record_has_the_next_block_time_before_and_after_a_restart() {
         }
     };
     let directory = tempfile::tempdir().unwrap();
-    let mut node = TestNode::open(directory.path(), build_options());
+    let mut node = open_node(directory.path(), version);
     node.commit(&commits);
     assert_times(&node);
     drop(node);
-    assert_times(&TestNode::open(directory.path(), build_options()));
+    assert_times(&open_node(directory.path(), version));
 }
 
-#[test]
-fn a_search_by_time_works_after_lost_blocks_that_end_with_a_recovery() {
-    let (mut history, _) = build_history([10, 20, 30]);
-    let recovery = commit_recovery(&mut history.builder);
-    let start_size = recovery.certificate.checkpoint().size;
-    history.commits.push(recovery);
-    let snapshot = build_snapshot(&history, history.commits.len());
-    let commits = [50, 60].map(|timestamp_ms| {
-        history.builder.timestamp_ms = timestamp_ms;
-        history.builder.commit_entries(build_stream(0, 9), &["entry"])
-    });
-    let directory = tempfile::tempdir().unwrap();
-    install_join_snapshot(directory.path(), &snapshot).unwrap();
-    let mut node = TestNode::open(directory.path(), build_options());
-    node.storage.history[0].append_commits(&history.commits[..1]).unwrap();
-    node.storage.history[0].accept_gap();
-    node.commit(&commits);
-    let reader = node.storage.ledger.get_reader();
-    wait_until("the time index is complete", || reader.list_block_spans([]).is_ok());
-    // The recovery record has the time of the next block.
-    for (since_ms, start) in [(50, start_size - 1), (51, start_size + 1), (61, start_size + 2)] {
-        let ranges = reader.find_positions(since_ms..u64::MAX, u64::MAX).unwrap();
-        assert!(ranges.into_iter().flatten().eq(start..start_size + 2), "since_ms is {since_ms}");
-    }
-    assert_eq!(reader.list_block_spans([start_size]).unwrap()[0].timestamp_ms, 50);
-    reader.find_positions(25..u64::MAX, u64::MAX).unwrap_err();
-}
-
-#[test]
-fn the_block_time_is_unknown_without_the_last_header_before_a_recovery() {
-    let (mut history, _) = build_history([10, 20, 90]);
-    let recovery = commit_recovery(&mut history.builder);
-    history.commits.push(recovery);
-    let snapshot = build_snapshot(&history, history.commits.len());
-    history.builder.timestamp_ms = 50;
-    let commit = history.builder.commit_entries(build_stream(0, 9), &["entry"]);
-    let directory = tempfile::tempdir().unwrap();
-    install_join_snapshot(directory.path(), &snapshot).unwrap();
-    let mut node = TestNode::open(directory.path(), build_options());
-    let first_time_ms = node.storage.ledger.find_block_time_ms();
-    node.commit(&[commit]);
-    assert_eq!([first_time_ms, node.storage.ledger.find_block_time_ms()], [None, None]);
-    node.storage.history[0].append_commits(&history.commits).unwrap();
-    wait_until("the block time is known", || node.storage.ledger.find_block_time_ms() == Some(90));
-}
-
-#[test]
-fn no_header_of_an_ended_epoch_bounds_the_time_of_the_next_block() {
-    for (block_count, expected_ms) in [(100, 0), (101, 100)] {
-        let ((history, _), directory) =
-            (build_history(0..block_count), tempfile::tempdir().unwrap());
-        let mut node = TestNode::open(directory.path(), build_options());
-        node.commit(&history.commits);
-        assert_eq!(node.storage.ledger.get_last_header_time_ms(), expected_ms);
-    }
-}
-
-#[test]
-fn an_unreadable_header_of_an_old_epoch_does_not_hide_the_block_time() {
-    let ((history, _), directory) = (build_history(0..250), tempfile::tempdir().unwrap());
-    history.write_to(directory.path(), history.commits.len());
-    fs::remove_file(directory.path().join("index/times")).unwrap();
-    let offset = read_records(directory.path())[0].extent.offset;
-    flip_bit(&get_segment_path(directory.path(), offset.segment), u64::from(offset.byte) + 40);
-    let node = TestNode::open(directory.path(), build_options());
-    wait_until("the block time is known", || node.storage.ledger.find_block_time_ms() == Some(249));
-    node.storage.ledger.get_reader().find_positions(0..1, u64::MAX).unwrap_err();
-}
-
-/// The block time of an entry whose header has 50 ms, after a recovery that follows headers with `times_ms`.
-fn read_time_after_recovery(times_ms: [u64; 3], is_history_lost: bool) -> u64 {
+/// Commits entries at 50 and 60 ms after a recovery. The node holds `kept_count` of the blocks before it,
+/// which have `times_ms`, and the others are lost. Also returns the position of the first new entry.
+fn open_after_loss(
+    directory: &Path,
+    times_ms: [u64; 3],
+    kept_count: usize,
+) -> (TestNode, History, u64) {
     let (mut history, _) = build_history(times_ms);
     let recovery = commit_recovery(&mut history.builder);
     let position = recovery.certificate.checkpoint().size;
     history.commits.push(recovery);
+    install_join_snapshot(directory, &build_snapshot(&history, history.commits.len())).unwrap();
+    let mut commits = Vec::from([50, 60].map(|timestamp_ms| {
+        history.builder.timestamp_ms = timestamp_ms;
+        history.builder.commit_entries(build_stream(0, 9), &["entry"])
+    }));
+    commits.push(history.builder.commit_batches(Vec::new()));
+    let mut node = TestNode::open(directory, build_options());
+    node.storage.history[0].append_commits(&history.commits[..kept_count]).unwrap();
+    node.storage.history[0].accept_gap();
+    node.commit(&commits);
+    wait_for_block_times(&node.storage.ledger, position + 2);
+    (node, history, position)
+}
+
+#[test]
+fn only_times_that_depend_on_lost_blocks_are_refused_until_a_backup_restores_them() {
     let directory = tempfile::tempdir().unwrap();
-    install_join_snapshot(directory.path(), &build_snapshot(&history, 4)).unwrap();
-    let mut node = TestNode::open(directory.path(), build_options());
-    match is_history_lost {
-        true => node.storage.history[0].accept_gap(),
-        false => node.storage.history[0].append_commits(&history.commits).unwrap(),
+    let (mut node, history, position) = open_after_loss(directory.path(), [10, 20, 30], 2);
+    let (ledger, size) = (node.storage.ledger.clone(), position + 2);
+    let reader = ledger.get_reader();
+    for (since_ms, start) in [(10, 0), (51, position + 1), (61, size)] {
+        let ranges = reader.find_positions(since_ms..u64::MAX, size).unwrap();
+        assert!(ranges.into_iter().flatten().eq(start..size), "since_ms is {since_ms}");
+        assert_eq!(reader.find_cutoff(since_ms, size).unwrap().size, start);
     }
-    history.builder.timestamp_ms = 50;
-    node.commit(&[history.builder.commit_entries(build_stream(0, 9), &["entry"])]);
-    let reader = node.storage.ledger.get_reader();
-    wait_until("the time index is complete", || reader.list_block_spans([]).is_ok());
-    reader.list_block_spans([position]).unwrap()[0].timestamp_ms
+    let get_time_ms = |position| reader.list_block_spans([position]).map(|it| it[0].timestamp_ms);
+    // The second block is stored, and the header that made it an anchor is not.
+    let second_position = history.commits[0].certificate.checkpoint().size;
+    assert!(matches!(get_time_ms(second_position), Err(StorageError::MissingHistory)));
+    assert_eq!([0, position].map(|it| get_time_ms(it).ok()), [Some(10), Some(50)]);
+    assert!(matches!(reader.find_positions(25..u64::MAX, size), Err(StorageError::MissingHistory)));
+    assert!(matches!(reader.find_cutoff(25, size), Err(StorageError::MissingHistory)));
+
+    node.storage.history[0].append_commits(&history.commits[2..]).unwrap();
+    wait_until("the restored times are indexed", || get_time_ms(second_position).ok() == Some(20));
 }
 
 #[test]
-fn known_issue_a_recovery_after_decreased_headers_lowers_no_block_time() {
-    assert_eq!(read_time_after_recovery([10, 20, 90], false), 90);
-    expect_failure(read_time_after_recovery([10, 90, 20], false) == 90);
-}
-
-#[test]
-fn known_issue_the_loss_of_blocks_lowers_no_later_block_time() {
-    expect_failure(
-        read_time_after_recovery([10, 20, 90], true)
-            == read_time_after_recovery([10, 20, 90], false),
-    );
+fn neither_decreased_headers_nor_their_loss_change_a_time_after_a_recovery() {
+    for times_ms in [[10, 20, 90], [10, 90, 20]] {
+        for kept_count in [0, 2, 5] {
+            let directory = tempfile::tempdir().unwrap();
+            let (node, _, position) = open_after_loss(directory.path(), times_ms, kept_count);
+            let spans = node.storage.ledger.get_reader().list_block_spans([position]).unwrap();
+            assert_eq!(spans[0].timestamp_ms, 50, "{times_ms:?}, kept_count is {kept_count}");
+        }
+    }
 }

@@ -8,8 +8,9 @@ fn a_search_for_a_recent_time_needs_no_archive() {
     let (old_size, old_time_ms) = (history.leaves.len() as u64, history.builder.timestamp_ms);
     history.builder.timestamp_ms += 1000;
     history.add_blocks(3);
+    history.add_empty_blocks(1);
     let mut node = tiers.open(tiers.build_options());
-    node.commit(node.get_missing(&history));
+    node.commit(&history.commits[HISTORY.commits.len()..]);
     let size = node.get_size();
     let is_indexed = || node.storage.ledger.get_reader().list_block_spans([]).is_ok();
     wait_until("the time index is complete", is_indexed);
