@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use nuvale_types::{Epoch, NodeId};
 
 use crate::Timestamp;
-use crate::clock::ClusterClock;
 use crate::output::Outbox;
+use crate::time::ClusterClock;
 use crate::timers::Timers;
 
 #[derive(Clone, Debug)]

@@ -44,12 +44,16 @@ pub enum Input {
     /// Evidence that was found outside the protocol.
     Evidence(VerifiedEvidence),
     /// From now on, the wall clock is this far ahead of the time that the replica is given, which is
-    /// monotonic. Only the timestamps of headers follow it.
+    /// monotonic. Only the rules of `crate::time` read it.
     WallClockOffset {
         offset_ms: i64,
     },
-    /// B7: a client waits for a block with the present time.
+    /// B6: a client waits for the next commit, or for an anchor.
     RequestBlock,
+    /// T1: a client waits for a close record. It repeats the request, which holds for one round of signatures.
+    RequestClose {
+        until_ms: u64,
+    },
     /// R5: a committed block that the log has again. The start may have replayed the log without it.
     BlockRepaired(Arc<Block>),
     /// J3: while the node expects a snapshot, the replica requests no blocks and no batches.

@@ -7,7 +7,6 @@
 mod availability;
 mod catch_up;
 mod certificate_records;
-mod clock;
 mod core;
 mod environment;
 mod epoch_config;
@@ -28,13 +27,11 @@ mod replica;
 mod settings;
 mod state_machine;
 mod status;
+mod time;
 mod timers;
 mod transfer;
 
-pub use self::core::{
-    BlockKey, Report, ReportedChain, Selection, may_precede_block_time, select_base,
-};
-pub use clock::{ClockAnnouncement, ClockOffsets, MAX_CLOCK_OFFSET_MS, WaiverRequest};
+pub use self::core::{BlockKey, Report, ReportedChain, Selection, select_base};
 pub use evidence::{
     CommittedBlocks, KeyValue, MemoryStore, OrderedMap, ShareCursor, StatementPage,
     StatementRecord, StoreRequest, StoreResponse, handle_store_request, load_statement_store,
@@ -51,6 +48,9 @@ pub use replica::{Replica, ReplicaOptions};
 pub use settings::{HeightWindows, Settings, SettingsOverrides, VoteRouting};
 pub use state_machine::{StateMachine, TestSwitch};
 pub use status::{NodeState, Status};
+#[allow(unused_imports)]
+use time::clock;
+pub use time::{ClockAnnouncement, ClockOffsets, MAX_CLOCK_OFFSET_MS};
 pub use transfer::{
     BlockPage, Page, PageBatch, PageBlock, PageContent, PageRequest, Transfer, TransferGoal,
 };

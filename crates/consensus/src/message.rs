@@ -103,8 +103,17 @@ pub enum Message {
     Statements(StatementPage),
     /// Answers a page with how much of the recipient's statements the sender has stored.
     HaveStatements(ShareCursor),
-    /// B1, B6.
+    /// B1.
     Clock(ClockAnnouncement),
+    /// T1: a client of the sender waits for a close record.
+    RequestCloseSignature {
+        until_ms: u64,
+    },
+    /// T1: the sender's time has reached `until_ms`.
+    CloseSignature {
+        until_ms: u64,
+        signature: Signature,
+    },
     Evidence(Box<Evidence>),
     /// Asks for all evidence, after the sender has reached the epoch of some that it was sent.
     FetchEvidence,

@@ -30,7 +30,7 @@ impl Repeater {
     }
 
     /// Repeats the vote for `block`, which the leader's heartbeat asks for, for at least the longest view
-    /// timeout. A view that outlasts it does not need the block, which may never get a quorum (B4).
+    /// timeout. A view that outlasts it does not need the block, which may never get a quorum (B3).
     pub fn repeat_vote(
         &mut self,
         block: BlockId,

@@ -1,4 +1,6 @@
-//! Sets the hosts' wall clocks.
+//! Sets the hosts' wall clocks, and acts as clients that read by time.
+
+use std::time::Duration;
 
 use nuvale_consensus::Input;
 
@@ -6,6 +8,7 @@ use crate::host::Event;
 use crate::{HostIndex, Simulation};
 
 const HOUR_MS: i64 = 3600 * 1000;
+const CLOSE_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Simulation {
     /// The error lasts until the next call, through restarts and the liveness phase.
@@ -16,15 +19,35 @@ impl Simulation {
         self.environment.checker.clocks.record_error(index, error_ms, max_wrong_count);
     }
 
-    /// B7: as when a client waits for the end of a time range.
+    /// T1: as when a client waits for `until_ms`, for one second.
+    pub fn request_close(&mut self, index: HostIndex, until_ms: u64) {
+        for repetition in 0..5 {
+            let time = self.environment.now + repetition * CLOSE_REQUEST_INTERVAL;
+            self.hosts[index].schedule_event(time, Event::Input(Input::RequestClose { until_ms }));
+        }
+    }
+
+    /// Of the longest committed chain.
+    pub fn get_closed_until_ms(&self) -> u64 {
+        self.environment.checker.block_times.get_closed_until_ms()
+    }
+
+    /// T3: the block time of each position, as far as they are final.
+    pub fn get_block_times_ms(&self) -> &[u64] {
+        &self.environment.checker.block_times.leaf_times_ms
+    }
+
+    /// B6: as when a client waits for the next commit.
     pub fn request_block(&mut self, index: HostIndex) {
         self.hosts[index].schedule_event(self.environment.now, Event::Input(Input::RequestBlock));
     }
 
-    /// Any clocks may be wrong, unless a node is Byzantine. They then count toward `f`.
+    /// Any clocks may be wrong, unless a node is Byzantine. They then count toward `f`. Clients wait for
+    /// ranges that end at the true time and at each wrong one.
     pub(crate) fn set_random_clock_errors(&mut self, target: HostIndex) {
         let (mut hosts, mut error_ms) = (self.choose_hosts(), self.draw_clock_error_ms());
         hosts.remove(&target);
+        self.request_close(target, self.get_wall_time_ms());
         let is_error_shared = self.environment.random.draw_bool(0.7);
         for index in [target].into_iter().chain(hosts) {
             let scenario = &self.environment.scenario;
@@ -33,6 +56,7 @@ impl Simulation {
             if scenario.byzantine_count == 0 || fault_count < scenario.get_max_faulty() {
                 self.set_clock_error(index, error_ms);
             }
+            self.request_close(index, self.get_wall_time_ms().saturating_add_signed(error_ms));
             if !is_error_shared {
                 error_ms = self.draw_clock_error_ms();
             }

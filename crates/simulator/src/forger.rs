@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nuvale_consensus::{Envelope, Message, Report, Vote, WaiverRequest};
+use nuvale_consensus::{Envelope, Message, Report, Vote};
 use nuvale_types::{
     Block, BlockId, Certificate, Committee, Digest, Header, Justification, Signature,
     SignedStatement, Statement, Timeout, View,
@@ -126,8 +126,9 @@ impl Forgery<'_> {
             },
             Message::Clock(announcement) => {
                 announcement.offset_ms = i64::from_le_bytes(self.random.draw_bytes());
-                announcement.waiver_request = Some(WaiverRequest::LoggedBlock);
             }
+            Message::RequestCloseSignature { until_ms }
+            | Message::CloseSignature { until_ms, .. } => alter_number(until_ms, self.random),
             Message::HaveStatements(cursor) => alter_number(&mut cursor.record_count, self.random),
             Message::FetchBlocks { height, .. } => {
                 alter_number(&mut height.0, self.random);

@@ -15,9 +15,6 @@ use crate::{
     SigningKey, Submission, VerifiedSubmission, VerifyError,
 };
 
-/// The nonces from this value up to twice this value state a minimum block time (C8).
-const MIN_BLOCK_TIME_TAG: u64 = 1 << 48;
-
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BatchHeader {
     pub epoch: Epoch,
@@ -28,20 +25,6 @@ pub struct BatchHeader {
     pub control_records: Vec<ControlRecord>,
 }
 
-impl BatchHeader {
-    /// C8: the nonce of a configuration record that may not lower block times, which have reached `time_ms`.
-    pub fn encode_min_block_time(time_ms: u64) -> u64 {
-        MIN_BLOCK_TIME_TAG + time_ms.min(MIN_BLOCK_TIME_TAG - 1)
-    }
-
-    /// The argument of [`BatchHeader::encode_min_block_time`], if the batch has such a record.
-    pub fn find_min_block_time_ms(&self) -> Option<u64> {
-        let time_ms = self.nonce.checked_sub(MIN_BLOCK_TIME_TAG)?;
-        let is_change = matches!(self.control_records[..], [ControlRecord::Configuration(_)]);
-        (is_change && time_ms < MIN_BLOCK_TIME_TAG).then_some(time_ms)
-    }
-}
-
 /// A request of the nodes or operators that is ordered with the members' entries.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ControlRecord {
@@ -50,7 +33,7 @@ pub enum ControlRecord {
 }
 
 /// R3: marks the start of a voting or standby node. It takes no ledger position. A nonce that names no
-/// view requests a block (B7), or is part of a [`crate::CloseRecord`].
+/// view requests a block (B6), or is part of a [`crate::CloseRecord`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RejoinRecord {
     pub node_id: NodeId,

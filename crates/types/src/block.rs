@@ -103,7 +103,7 @@ pub struct Header {
     pub checkpoint: Checkpoint,
     /// An ancestor with a quorum certificate in this view, or the view's base.
     pub prepared: BlockRef,
-    /// The leader's time (B2), in milliseconds since 1970. No safety rule depends on it.
+    /// The leader's time (B2), in milliseconds since 1970. It is at least `closed_until` (T2).
     pub timestamp_ms: u64,
 }
 

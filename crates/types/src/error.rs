@@ -39,8 +39,6 @@ pub enum VerifyError {
     UnknownAncestor(Height),
     #[error("batch {0} appends less than a quarter of its bytes, or may not be proposed")]
     UselessBatch(Digest),
-    #[error("timestamp_ms is {actual}, expected {allowed:?}: check the nodes' clocks")]
-    WrongTime { actual: u64, allowed: std::ops::RangeInclusive<u64> },
     #[error("invalid report: {0}")]
     InvalidReport(&'static str),
     #[error("invalid evidence: {0}")]

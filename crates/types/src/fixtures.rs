@@ -1,7 +1,7 @@
 //! Deterministic keys and signed values for the tests of every crate.
 
 use crate::{
-    AuditorId, Certificate, ClientIdentity, CommitRule, Committee, Configuration,
+    AuditorId, Certificate, ClientIdentity, CloseRecord, CommitRule, Committee, Configuration,
     ConfigurationChange, ConfigurationRecord, Digest, FormatVersion, Header, Limits, MemberId,
     NodeId, NodeIdentity, NodeSignature, OperatorId, Quorums, Salt, SignedStatement, SigningKey,
     Statement, StreamHead, StreamKey, Submission, SubmissionHeader,
@@ -121,6 +121,15 @@ pub fn build_certificate(committee: &Committee, header: Header, vote_count: usiz
         header,
         votes: collect_signatures(committee, Statement::Vote(header.compute_id()), vote_count),
     }
+}
+
+pub fn sign_close_record(committee: &Committee, until_ms: u64) -> CloseRecord {
+    let mut record = CloseRecord::new(until_ms);
+    for node in &committee.configuration().nodes {
+        let signed = record.sign(committee, node.id, &derive_host_key(node.id));
+        record.add_signature(committee, signed).expect("the signature is valid");
+    }
+    record
 }
 
 /// A change to `configuration` that every operator of `committee` has signed.

@@ -150,7 +150,7 @@ impl Fetcher {
         self.proposals.retain(|_, (block, announced_at)| {
             block.view == view || block.view > view && now < *announced_at + lifetime
         });
-        // A view that outlasts a refusal does not need the block, as with an empty one that is misdated.
+        // A view that outlasts a refusal does not need the block.
         let is_needed = |block: BlockId| {
             let (_, missing) = chain.list_pending_chain(get_key(block));
             chain.find_refusal_time(missing).is_none_or(|refused_at| now < refused_at + lifetime)

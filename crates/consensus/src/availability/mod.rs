@@ -26,7 +26,7 @@ pub(crate) use self::serve::{answer_batch_query, serve_blocks, serve_certificate
 use self::served::ServedBatches;
 use self::stale::{StaleBatches, send_offers};
 use self::unproposed::UnproposedBatches;
-use crate::core::{BlockKey, Chain, get_ref_key};
+use crate::core::{BlockKey, Chain};
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
 use crate::message::MAX_LISTED_DIGESTS;
@@ -232,12 +232,7 @@ impl Availability {
             let (effect, digest) =
                 (chain.state().measure_batch(&oldest.batch), oldest.batch.digest());
             let age = environment.now() - oldest.arrived_at;
-            let lowers_block_times =
-                oldest.batch.header().find_min_block_time_ms().is_some_and(|min_ms| {
-                    let tip = get_ref_key(chain.state().tip());
-                    chain.find_monotonic_time(tip, environment.get_wall_time_ms()) < Some(min_ms)
-                });
-            if effect.is_useful() && !lowers_block_times {
+            if effect.is_useful() {
                 return Some((oldest.clone(), effect));
             }
             if !is_own && effect.has_gap && age < gap_timeout {

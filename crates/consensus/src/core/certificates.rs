@@ -102,9 +102,6 @@ impl Core {
         if !is_progress || self.chain.find_extendable(get_ref_key(block)) != Some(block) {
             return None;
         }
-        if certificate.header.view == self.view.number && self.view.change.base.is_some() {
-            self.accepts_reported_useless_batches = false;
-        }
         self.preserve_vote_proofs(block.height, outbox);
         self.votes.remove_below_height(Height(block.height.0.saturating_sub(PIPELINE_WINDOW)));
         Some(self.chain.commit(certificate))

@@ -5,8 +5,8 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use nuvale_execution::{
-    Ancestry, Commit, CommittedState, ExecutedBlock, Execution, FullBlock, check_batch_vote_rules,
-    check_vote_rules, validate_executed_block,
+    Ancestry, Commit, CommittedState, ExecutedBlock, Execution, FullBlock, check_vote_rules,
+    validate_executed_block,
 };
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
@@ -15,6 +15,7 @@ use nuvale_types::{
 };
 
 use super::pending::{PendingBlock, PendingBlocks, Requirement};
+use crate::time::AnchorTime;
 use crate::{BlockKey, HeightWindows, Timestamp};
 
 pub(crate) fn get_key(id: BlockId) -> BlockKey {
@@ -41,8 +42,7 @@ pub(crate) struct Chain {
     recent: BTreeMap<BlockKey, Arc<Block>>,
     /// The committed ones among `recent`.
     committed_ids: BTreeMap<Height, BlockId>,
-    /// The highest time in this epoch's committed headers that this process has had.
-    pub(super) highest_time_ms: u64,
+    anchor_time: AnchorTime,
     /// Of this epoch, by view and then committed height. Its block may be missing.
     highest_certificate: Option<VerifiedCertificate>,
     /// The block that was refused last, and when its first copy arrived.
@@ -55,11 +55,10 @@ impl Chain {
             .into_iter()
             .map(|block| (get_key(block.header.compute_id()), block))
             .collect();
-        let (mut committed_ids, mut highest_time_ms) = (BTreeMap::new(), 0);
+        let mut committed_ids = BTreeMap::new();
         let mut key = get_ref_key(state.tip());
         while let Some(block) = recent.get(&key) {
             committed_ids.insert(key.0, block.header.compute_id());
-            highest_time_ms = block.header.timestamp_ms.max(highest_time_ms);
             key = get_parent_key(&block.header);
         }
         let epoch = state.committee().epoch();
@@ -69,18 +68,22 @@ impl Chain {
                 .filter(|known| known.header.epoch == epoch)
                 .cloned(),
             windows: HeightWindows::default(),
+            anchor_time: AnchorTime::new(&state),
             state,
             pending: PendingBlocks::default(),
             validated: BTreeMap::new(),
             recent,
             committed_ids,
-            highest_time_ms,
             refused: None,
         }
     }
 
     pub fn state(&self) -> &CommittedState {
         &self.state
+    }
+
+    pub fn anchor_time(&self) -> AnchorTime {
+        self.anchor_time
     }
 
     pub fn committed_height(&self) -> Height {
@@ -308,11 +311,6 @@ impl Chain {
         })
     }
 
-    /// Whether a configuration record of `block` breaks C7.
-    pub fn has_forbidden_change(&self, block: &FullBlock) -> bool {
-        block.batches.iter().any(|it| check_batch_vote_rules(self.state.epochs(), it).is_err())
-    }
-
     fn apply_to_ancestry<T>(&self, parent: BlockKey, apply: impl FnOnce(&Ancestry<'_>) -> T) -> T {
         apply(&Ancestry {
             state: &self.state,
@@ -347,19 +345,17 @@ impl Chain {
         let mut blocks: Vec<_> = self.iter_uncommitted(tip).cloned().collect();
         blocks.reverse();
         let commit = Commit { blocks, certificate };
+        self.anchor_time = self.anchor_time.apply_commit(&commit, self);
         self.state.apply_commit(&commit);
         if commit.ends_epoch() {
             self.pending = PendingBlocks::default();
             self.validated.clear();
             self.recent.clear();
             self.committed_ids.clear();
-            self.highest_time_ms = 0;
             self.highest_certificate = None;
             return commit;
         }
 
-        let times_ms = commit.blocks.iter().map(|block| block.full_block.block.header.timestamp_ms);
-        self.highest_time_ms = times_ms.fold(self.highest_time_ms, u64::max);
         self.committed_ids.extend(
             commit.blocks.iter().map(|block| (block.full_block.id.height, block.full_block.id)),
         );

@@ -2,7 +2,6 @@
 //! change (V2 to V5). The core reads no clock and sends no message. Its only outputs are log records
 //! and requests to the enclave.
 
-mod block_times;
 mod certificates;
 mod chain;
 mod leader_change;
@@ -23,14 +22,13 @@ use nuvale_enclave::Counter;
 use nuvale_execution::{Execution, LoggedVotes};
 use nuvale_types::{BlockId, NodeId, View};
 
-pub use self::block_times::may_precede_block_time;
 pub(crate) use self::chain::{Chain, get_key, get_parent_key, get_ref_key, remove_below};
 use self::leader_change::LeaderChange;
 use self::log::Log;
 pub(crate) use self::pending::{PendingBlock, Requirement};
 pub use self::report::Report;
 pub use self::select_base::{BlockKey, ReportedChain, Selection, select_base};
-pub(crate) use self::validation::{LoggingRules, ValidatedBlock};
+pub(crate) use self::validation::ValidatedBlock;
 pub(crate) use self::votes::VoteCollector;
 pub(crate) use self::voting::{EnclaveEvent, SigningPermission};
 use self::voting::{EnclaveState, VoteQueue};
@@ -47,9 +45,6 @@ pub(crate) struct Core {
     early_reports: BTreeMap<NodeId, Report>,
     /// Of the block that this node proposed last, until it is validated.
     proposed_execution: Option<(BlockId, Execution)>,
-    /// B6: set until this process commits in a view whose base it has computed. That base may have
-    /// blocks of release 0.1.0, which had no rule on useless batches.
-    accepts_reported_useless_batches: bool,
     view: ViewState,
 }
 
@@ -104,7 +99,6 @@ impl Core {
             votes: VoteCollector::default(),
             early_reports: BTreeMap::new(),
             proposed_execution: None,
-            accepts_reported_useless_batches: true,
         }
     }
 

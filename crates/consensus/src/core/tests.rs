@@ -11,7 +11,6 @@ use nuvale_types::{
 };
 
 use super::{Chain, Core, PendingBlock, Requirement, SigningPermission, ValidatedBlock, get_key};
-use crate::core::LoggingRules;
 use crate::epoch_config::EpochConfig;
 use crate::fixtures::*;
 use crate::output::Outbox;
@@ -53,7 +52,7 @@ fn validate_block(
     core.validate_next_block(
         &mut (Height(0), Digest::ZERO),
         find_batch,
-        |_| (!is_waste_tolerated).then_some(LoggingRules { clock_ms: 0, has_waiver: false }),
+        is_waste_tolerated.then_some(block.id.height),
         outbox,
     )
 }
@@ -193,28 +192,6 @@ fn no_descendant_of_a_stale_entry_is_signed_until_a_quorum_has_certified_it() {
 }
 
 #[test]
-fn a_change_that_is_dated_before_its_epoch_is_not_signed() {
-    let mut builder = ChainBuilder::new(build_committee(7, 1));
-    let build_change = |builder: &ChainBuilder| {
-        let record =
-            sign_configuration_record(builder.state.committee(), build_configuration(7, 1));
-        ControlRecord::Configuration(record.into())
-    };
-    builder.timestamp_ms = 50_000;
-    let batch = builder.build_batch(Vec::new(), vec![build_change(&builder)]);
-    builder.commit_batches(vec![batch]);
-    let state = builder.state.clone();
-    builder.timestamp_ms = 49_999;
-    let batch = builder.build_batch(Vec::new(), vec![build_change(&builder)]);
-    let block = builder.commit_batches(vec![batch]).blocks[0].clone();
-    let (key, mut chain) = (get_key(block.full_block.id), Chain::new(state, Vec::new()));
-    chain.insert_validated(block);
-    assert!(chain.has_stale_leaf(key, 50_000));
-    // The clocks were corrected after the epoch had started.
-    assert!(!chain.has_stale_leaf(key, 39_999));
-}
-
-#[test]
 fn a_replayed_block_that_continues_the_tip_is_not_discarded() {
     let (mut core, block) = receive_first_block(Vec::new());
     core.discard_pending_block(block.id);
@@ -262,55 +239,23 @@ fn build_repeated_batches() -> Vec<Arc<Batch>> {
 }
 
 #[test]
-fn a_base_with_a_useless_batch_is_logged_after_a_start_or_if_a_quorum_has_certified_it() {
-    for (is_starting, is_certified) in [(true, false), (false, true), (false, false)] {
-        let (mut core, block) = receive_first_block(build_repeated_batches());
-        core.accepts_reported_useless_batches &= is_starting;
-        core.enter_view(View(2));
-        core.set_base(get_key(block.id));
-        if is_certified {
-            core.chain.require_chain(get_key(block.id), Requirement::Certified);
-        }
-        let validated = validate_block(&mut core, &block, false, &mut Outbox::new(Epoch(0)));
-        assert_eq!(validated.is_some(), is_starting || is_certified);
-        assert!(!core.chain.needs_waiver(0, 0));
-    }
-}
-
-#[test]
-fn a_base_that_reuses_a_key_is_logged_after_a_start_only_with_a_waiver() {
+fn a_base_with_a_useless_batch_or_a_reused_key_is_logged_only_if_a_quorum_has_certified_it() {
     let mut configuration = build_configuration(7, 1);
     configuration.members[0].id.0 += 1;
     let genesis = Branch::new(build_committee(7, 1));
     let record = sign_configuration_record(genesis.state.committee(), configuration);
     let branch = genesis.add_control_record(ControlRecord::Configuration(record.into()));
-    let batch = branch.iter_full_blocks().next().unwrap().batches[0].clone();
-    for has_waiver in [false, true] {
-        let (mut core, block) = receive_first_block(vec![batch.clone()]);
-        core.enter_view(View(2));
-        core.set_base(get_key(block.id));
-        let validated = core.validate_next_block(
-            &mut (Height(0), Digest::ZERO),
-            |_| Some(&batch),
-            |_| Some(LoggingRules { clock_ms: 0, has_waiver }),
-            &mut Outbox::new(Epoch(0)),
-        );
-        assert_eq!((validated.is_some(), core.chain.needs_waiver(0, 0)), (has_waiver, has_waiver));
-    }
-}
-
-#[test]
-fn only_a_commit_after_a_leader_change_ends_the_exemption_of_reported_blocks() {
-    for has_base in [false, true] {
-        let ((mut core, block), mut outbox) =
-            (receive_first_block(Vec::new()), Outbox::new(Epoch(0)));
-        if has_base {
-            core.set_base(super::get_parent_key(&block.block.header));
+    for batches in [build_repeated_batches(), branch.blocks[0].full_block.batches.clone()] {
+        for is_certified in [false, true] {
+            let (mut core, block) = receive_first_block(batches.clone());
+            core.enter_view(View(2));
+            core.set_base(get_key(block.id));
+            if is_certified {
+                core.chain.require_chain(get_key(block.id), Requirement::Certified);
+            }
+            let validated = validate_block(&mut core, &block, false, &mut Outbox::new(Epoch(0)));
+            assert_eq!(validated.is_some(), is_certified);
         }
-        validate_block(&mut core, &block, false, &mut outbox).unwrap();
-        let commit = ChainBuilder::new(build_committee(7, 1)).commit_batches(Vec::new());
-        core.try_commit(commit.certificate, &mut outbox).unwrap();
-        assert_eq!(core.accepts_reported_useless_batches, !has_base);
     }
 }
 

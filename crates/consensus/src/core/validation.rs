@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use nuvale_execution::{ExecutedBlock, FullBlock, LogRecord};
 use nuvale_types::{
-    Batch, Block, BlockId, Certificate, Digest, Justification, VerifiedCertificate, VerifyError,
+    Batch, Block, BlockId, Certificate, Digest, Height, Justification, VerifiedCertificate,
+    VerifyError,
 };
 
-use super::{BlockKey, Core, PendingBlock, Requirement, get_key, get_parent_key, get_ref_key};
+use super::{BlockKey, Core, PendingBlock, Requirement, get_key, get_ref_key};
 use crate::output::Outbox;
 
 /// A block that has passed S2 and is in the log.
@@ -18,14 +19,6 @@ pub(crate) struct ValidatedBlock {
     pub is_replayed: bool,
     /// S4: the commit certificate that the block's justification also is.
     pub certificate: Option<VerifiedCertificate>,
-}
-
-/// The rules that bind a block only before it is committed: no useless batch (S2), and B3.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct LoggingRules {
-    pub clock_ms: u64,
-    /// B6: B3 does not apply, and C7 yields like the rule on useless batches.
-    pub has_waiver: bool,
 }
 
 impl Core {
@@ -55,13 +48,13 @@ impl Core {
     }
 
     /// Validates the first valid block after `cursor` whose parent and batches are present, and moves
-    /// `cursor` to it. Invalid blocks on the way are dropped. So is one that breaks its logging
-    /// rules, unless the log has it already.
+    /// `cursor` to it. Invalid blocks on the way are dropped. So is one with a useless batch, unless
+    /// the log has it already or it is at most at `recovered_height`, in the chain that the operators have rebuilt (C5).
     pub fn validate_next_block<'pool>(
         &mut self,
         cursor: &mut BlockKey,
         find_batch: impl Fn(&Digest) -> Option<&'pool Arc<Batch>>,
-        get_rules: impl Fn(BlockId) -> Option<LoggingRules>,
+        recovered_height: Option<Height>,
         outbox: &mut Outbox,
     ) -> Option<ValidatedBlock> {
         loop {
@@ -78,8 +71,8 @@ impl Core {
             let full_block =
                 Arc::new(FullBlock { id: pending.id, block: pending.block.clone(), batches });
             let is_replayed = pending.logged.is_some();
-            let rules = get_rules(pending.id).filter(|_| !is_replayed);
-            match self.accept_block(full_block, is_replayed, rules, outbox) {
+            let is_exempt = is_replayed || Some(pending.id.height) <= recovered_height;
+            match self.accept_block(full_block, is_replayed, is_exempt, outbox) {
                 Ok(validated) => return Some(validated),
                 // R5: the node may have voted for a logged block, which waits for its ancestor's repair.
                 Err(VerifyError::UnknownAncestor(_)) if is_replayed => {
@@ -101,26 +94,28 @@ impl Core {
     ) -> Result<ValidatedBlock, VerifyError> {
         full_block.verify_signatures(&self.config.committee)?;
         self.chain.remove_pending(get_key(full_block.id));
-        self.accept_block(full_block, false, None, outbox)
+        self.accept_block(full_block, false, true, outbox)
     }
 
-    /// S2. The signatures of the leader and in the batches are verified.
+    /// S2. The signatures of the leader and in the batches are verified. `is_exempt` allows a useless batch.
     fn accept_block(
         &mut self,
         full_block: Arc<FullBlock>,
         is_replayed: bool,
-        rules: Option<LoggingRules>,
+        is_exempt: bool,
         outbox: &mut Outbox,
     ) -> Result<ValidatedBlock, VerifyError> {
         let own = self.proposed_execution.take_if(|(id, _)| *id == full_block.id);
         let executed =
             self.chain.validate_block(full_block.clone(), own.map(|(_, execution)| execution))?;
-        // The certified height alone would also exempt a block of a losing fork.
-        if let Some(rules) = rules
-            && let Err(error) = self.check_logging_rules(&executed, rules)
-            && !self.chain.is_linked_to_certificate(get_key(full_block.id))
+        let key = get_key(full_block.id);
+        // A quorum has logged a certified chain. The certified height alone would also exempt a losing fork.
+        if let Some(index) = executed.execution.useless_batch_index
+            && !is_exempt
+            && self.chain.find_requirement(key) != Some(Requirement::Certified)
+            && !self.chain.is_linked_to_certificate(key)
         {
-            return Err(error);
+            return Err(VerifyError::UselessBatch(full_block.batches[index].digest()));
         }
         let certificate = self.verify_justification(&full_block.block)?;
         match is_replayed {
@@ -128,33 +123,6 @@ impl Core {
             false => self.append_block(executed, outbox),
         }
         Ok(ValidatedBlock { full_block, is_replayed, certificate })
-    }
-
-    /// B6.
-    fn check_logging_rules(
-        &self,
-        block: &ExecutedBlock,
-        rules: LoggingRules,
-    ) -> Result<(), VerifyError> {
-        let ExecutedBlock { full_block, execution } = block;
-        let accepts_useless_batch = match self.chain.find_requirement(get_key(full_block.id)) {
-            Some(Requirement::Certified) => true,
-            // Faulty reports can yield a base, so they alone must not get a forbidden change committed.
-            Some(Requirement::Reported) => {
-                self.accepts_reported_useless_batches
-                    && (rules.has_waiver || !self.chain.has_forbidden_change(full_block))
-            }
-            None => false,
-        };
-        if let Some(index) = execution.useless_batch_index.filter(|_| !accepts_useless_batch) {
-            return Err(VerifyError::UselessBatch(full_block.batches[index].digest()));
-        }
-        let header = &full_block.block.header;
-        let allowed = self.chain.get_allowed_times(get_parent_key(header), rules.clock_ms);
-        match rules.has_waiver || allowed.contains(&header.timestamp_ms) {
-            true => Ok(()),
-            false => Err(VerifyError::WrongTime { actual: header.timestamp_ms, allowed }),
-        }
     }
 
     /// S3: logs a block that a restart has found only in the attachments of release 0.3.0.

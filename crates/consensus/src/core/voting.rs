@@ -10,9 +10,9 @@ use nuvale_types::{
     BlockId, Epoch, Header, Height, Signature, SignedStatement, Statement, View, VoteProof,
 };
 
-use super::block_times::is_recent;
 use super::{Core, ViewState, WriteCounts, get_key, get_parent_key};
 use crate::output::Outbox;
+use crate::time::judge_header_time;
 use crate::{EnclaveChannel, Output, Timestamp, Vote};
 
 /// A certificate needs votes on one header, so a node signs every block that one fsync covers.
@@ -67,8 +67,8 @@ struct QueuedVote {
     /// S3: the vote waits until this many log records are durable.
     record_count: u64,
     validated_at: Timestamp,
-    /// B4.
-    is_recent: bool,
+    /// B3.
+    may_send: bool,
     /// B4: no request ends at this vote until that height is certified.
     stale_height: Height,
     /// S7: set at intervals, so that a request can end at a block that the chain no longer holds.
@@ -160,7 +160,8 @@ impl Core {
                 return true;
             }
             queue.tip = Some(full_block.id);
-            if self.chain.has_stale_leaf(get_key(full_block.id), clock_ms) {
+            let verdict = judge_header_time(&self.chain, get_key(full_block.id), clock_ms);
+            if verdict.has_stale_leaf {
                 queue.stale_height = full_block.id.height;
             }
             let keeps_proof =
@@ -172,7 +173,7 @@ impl Core {
                 proposal_signature: block.proposal_signature,
                 record_count: self.log.get_record_count(),
                 validated_at,
-                is_recent: is_recent(&block.header, clock_ms),
+                may_send: verdict.may_send_vote,
                 stale_height: queue.stale_height,
                 proof: proof.map(Arc::new),
             });
@@ -373,7 +374,7 @@ impl Core {
         let lowest_height =
             Height(self.chain.get_certified_height().0.saturating_sub(PIPELINE_WINDOW));
         let build_vote = |(&(statement, signature), queued): (_, &QueuedVote)| match statement {
-            Statement::Vote(block) if block.height >= lowest_height && queued.is_recent => {
+            Statement::Vote(block) if block.height >= lowest_height && queued.may_send => {
                 Some(Vote { block, signature, proposal_signature: queued.proposal_signature })
             }
             _ => None,

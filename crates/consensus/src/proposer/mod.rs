@@ -20,6 +20,7 @@ use crate::availability::Pool;
 use crate::core::{Chain, VoteCollector, get_parent_key, get_ref_key};
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
+use crate::time::choose_header_time;
 use crate::timers::Timer;
 use crate::{Message, Timestamp, VoteRouting};
 
@@ -57,7 +58,7 @@ pub(crate) struct Proposer {
     view_certificate: Option<Justification>,
     /// The proposals above `prepared`, lowest first.
     unprepared: VecDeque<BlockRef>,
-    /// The height of the last proposal that has a batch, or of a base with an entry that B5 applies to.
+    /// The height of the last proposal that has a batch, or of the first one if B5 applies to a leaf of the base.
     content_height: Height,
     /// The block that the enclave is signing.
     unsigned: Option<Block>,
@@ -71,16 +72,17 @@ pub(crate) struct Proposer {
     useless_batches: Vec<Digest>,
 }
 
-/// B5: whether the chain of `base` may have an entry that none of its justifications commits.
+/// B5: whether the chain of `base` may have a leaf that none of its justifications commits. Such a
+/// leaf may also lack its anchor (T3), as the last one of an epoch always does.
 fn has_uncarried_entry(base: BlockRef, chain: &Chain) -> bool {
     let mut blocks = std::iter::successors(chain.find_valid_block(get_ref_key(base)), |child| {
         chain.find_valid_block(get_parent_key(&child.header))
     });
-    let carried = blocks
+    let carried_size = blocks
         .find(|block| matches!(block.justification, Some(Justification::Votes(_))))
         .and_then(|block| chain.find_valid_block(get_ref_key(block.header.prepared)))
-        .map_or(chain.state().committee().genesis_block(), |certified| certified.header.prepared);
-    base.checkpoint.size > carried.checkpoint.size
+        .map_or(0, |certified| certified.header.prepared.checkpoint.size);
+    base.checkpoint.size > carried_size
 }
 
 impl Proposer {
@@ -107,7 +109,10 @@ impl Proposer {
             carried_height: Height(0),
             view_certificate: Some(view_certificate),
             unprepared: VecDeque::new(),
-            content_height: if has_uncarried_entry(base, chain) { base.height } else { Height(0) },
+            content_height: match has_uncarried_entry(base, chain) {
+                true => base.height.next(),
+                false => Height(0),
+            },
             unsigned: None,
             proposed_at: Timestamp::ZERO,
             heartbeat_at: now,
@@ -292,10 +297,8 @@ impl Proposer {
             chain.iter_uncommitted(get_ref_key(self.tip)).map(|block| &block.execution).collect();
         let mut builder = chain.state().start_block(&ancestors);
         let delays = BatchDelays::new(&self.config, inputs.round_delay);
-        let (parent, clock_ms) = (get_ref_key(self.tip), environment.get_wall_time_ms());
-        let monotonic_time_ms = chain.find_monotonic_time(parent, clock_ms);
         let Selection { batches, useless, .. } =
-            self.selector.take_batches(&mut builder, monotonic_time_ms, inputs.pool, delays, now);
+            self.selector.take_batches(&mut builder, inputs.pool, delays, now);
         self.useless_batches.extend(useless);
         if batches.is_empty()
             && self.view_certificate.is_none()
@@ -319,6 +322,10 @@ impl Proposer {
 
         let batch_digests: Vec<_> = batches.iter().map(|batch| batch.digest()).collect();
         let execution = builder.finish();
+        let (parent, closed_until_ms) = (get_ref_key(self.tip), execution.close_state.until_ms);
+        let clock_ms = environment.get_wall_time_ms();
+        let timestamp_ms =
+            choose_header_time(chain, (parent, self.view), closed_until_ms, clock_ms);
         let header = Header {
             format_version: self.config.committee.format_version(),
             ledger_id: self.config.committee.ledger_id(),
@@ -329,7 +336,7 @@ impl Proposer {
             batch_list_digest: Header::hash_batch_list(&batch_digests),
             checkpoint: execution.checkpoint,
             prepared: self.prepared,
-            timestamp_ms: chain.choose_block_time(parent, clock_ms),
+            timestamp_ms,
         };
         Some((
             Block { header, batch_digests, proposal_signature: Signature::ZERO, justification },

@@ -114,7 +114,6 @@ pub(super) struct Selection {
     pub bytes: usize,
     /// S2: the batches that no block may have.
     pub useless: Vec<Digest>,
-    monotonic_time_ms: Option<u64>,
 }
 
 impl Selection {
@@ -206,19 +205,17 @@ impl BatchSelector {
         available.map(|queue| queue.blocked_until).min()
     }
 
-    /// Adds batches to `builder` until the block is full or every queue waits. `monotonic_time_ms` is the
-    /// block's time, unless that precedes an ancestor's.
+    /// Adds batches to `builder` until the block is full or every queue waits.
     pub fn take_batches(
         &mut self,
         builder: &mut BlockBuilder,
-        monotonic_time_ms: Option<u64>,
         pool: &Pool,
         delays: BatchDelays,
         now: Timestamp,
     ) -> Selection {
         self.queues.retain(|_, queue| !queue.batches.is_empty());
 
-        let mut selection = Selection { monotonic_time_ms, ..Selection::default() };
+        let mut selection = Selection::default();
         let mut has_progress = true;
         while std::mem::take(&mut has_progress) {
             let mut sources: Vec<_> = self.queues.keys().copied().collect();
@@ -259,11 +256,6 @@ impl BatchSelector {
         queue.blocked_until = self.overhead.get_allowed_time(batch).max(ready_at);
         if now < queue.blocked_until || !selection.has_room_for(batch) {
             return false;
-        }
-        if batch.header().find_min_block_time_ms() > selection.monotonic_time_ms {
-            queue.batches.pop_front();
-            selection.useless.push(batch.digest());
-            return true;
         }
         let must_wait = |effect: &BatchEffect| effect.has_gap && now < gap_deadline;
         let effect =

@@ -50,7 +50,7 @@ impl TestLeader {
 
     fn select_batches(&mut self) -> Selection {
         let mut builder = self.chain.state().start_block(&[]);
-        self.selector.take_batches(&mut builder, None, &self.pool, DELAYS, self.now)
+        self.selector.take_batches(&mut builder, &self.pool, DELAYS, self.now)
     }
 
     /// Has `sender` deliver batches in the name of `origin` that every follower fetches.

@@ -8,7 +8,7 @@ use nuvale_types::{Block, BlockId, Certificate, Digest, NodeId, VerifiedCertific
 
 use super::Replica;
 use crate::availability::{MAX_BLOCKS_PER_REPLY, Source};
-use crate::core::{BlockKey, LoggingRules, PendingBlock, ValidatedBlock, get_key, get_parent_key};
+use crate::core::{BlockKey, PendingBlock, ValidatedBlock, get_key, get_parent_key};
 use crate::{Message, Output, Vote};
 
 impl Replica {
@@ -89,7 +89,6 @@ impl Replica {
         block: Arc<Block>,
         origins: Vec<NodeId>,
     ) {
-        self.record_proposed_time(&block.header);
         let received_at = self.environment.now();
         self.core.insert_pending_block(PendingBlock {
             id,
@@ -134,17 +133,12 @@ impl Replica {
         }
     }
 
-    /// The logging rules (S2, B3) do not bind the chain that the operators have rebuilt (C5).
     fn validate_next_block(&mut self, cursor: &mut BlockKey) -> Option<ValidatedBlock> {
         let recovered_height = self.find_recovered_height();
-        let rules = LoggingRules {
-            clock_ms: self.environment.get_wall_time_ms(),
-            has_waiver: self.environment.clock.has_waiver(),
-        };
         self.core.validate_next_block(
             cursor,
             |digest| self.availability.pool().find_batch(digest),
-            |block| (Some(block.height) > recovered_height).then_some(rules),
+            recovered_height,
             &mut self.environment.outbox,
         )
     }
@@ -232,6 +226,7 @@ impl Replica {
         let now = self.environment.timers.now();
         let block_ids = commit.blocks.iter().map(|block| block.full_block.id);
         self.witness.observe_commit(now, &commit.certificate, block_ids);
+        self.idle_since = now;
         self.certificate_records.record_commit(is_logged || commit.ends_epoch(), now);
         if commit.ends_epoch() {
             // A node that the next epoch removes gets no later message, and may lack the votes.
@@ -241,7 +236,6 @@ impl Replica {
             return self.enter_epoch();
         }
         self.measure_commit(&commit);
-        self.environment.clock.record_commit(now);
         if let Some(proposer) = &mut self.proposer {
             proposer.record_commit(&commit);
         }

@@ -45,10 +45,7 @@ impl Replica {
             }
             Input::EnclaveRestarted(counter) => self.handle_enclave_restart(*counter),
             Input::StatementsStored(response) => {
-                let tip = (self.config.epoch(), self.core.chain().committed_height());
-                if let Some(times_ms) = response.find_highest_times(tip) {
-                    self.environment.clock.restore_highest_times(times_ms);
-                }
+                let _ = response.find_highest_times(Default::default());
                 self.witness.handle_store_response(now, response);
             }
             Input::Evidence(evidence) => self.witness.keep_evidence(evidence),
@@ -61,6 +58,7 @@ impl Replica {
                 self.environment.clock.set_own_offset(offset_ms, &self.config, now)
             }
             Input::RequestBlock => self.request_block(),
+            Input::RequestClose { until_ms } => self.request_close(until_ms),
             Input::Shutdown => {
                 self.pacemaker.handle_shutdown();
                 self.witness.handle_shutdown();
@@ -180,6 +178,12 @@ impl Replica {
             Message::Poll { nonce } => self.answer_poll(sender, nonce),
             Message::PollReply { reply, certificate, statements } => {
                 self.handle_poll_reply(sender, reply, certificate, &statements)?;
+            }
+            Message::RequestCloseSignature { until_ms } => {
+                self.answer_close_request(sender, until_ms)
+            }
+            Message::CloseSignature { until_ms, signature } => {
+                self.handle_close_signature(sender, until_ms, signature)?
             }
             Message::RecoveryProof(proof) => self.handle_recovery_proof(proof)?,
             // `handle_envelope` handles these, whose meaning depends on the epoch.

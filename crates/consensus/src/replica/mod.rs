@@ -4,13 +4,13 @@
 
 mod blocks;
 mod catch_up;
-mod clock;
 mod disaster;
 mod dispatch;
 mod early_messages;
 mod evidence;
 mod leading;
 mod rejoin;
+mod time;
 
 use nuvale_enclave::Counter;
 use nuvale_execution::{CommittedState, Recovered};
@@ -29,6 +29,7 @@ use crate::pacemaker::{Pacemaker, Participation};
 use crate::proposer::Proposer;
 use crate::rejoin::Rejoin;
 use crate::repeater::Repeater;
+use crate::time::CloseCollector;
 use crate::{Envelope, Input, Output, Settings, SettingsOverrides, Status, Timestamp};
 
 #[derive(Clone, Debug)]
@@ -61,6 +62,9 @@ pub struct Replica {
     rejoin: Rejoin,
     recovery_plans: RecoveryPlans,
     witness: Witness,
+    close_collector: CloseCollector,
+    /// B6: when this node last committed, or requested a block for lack of a commit.
+    idle_since: Timestamp,
 }
 
 impl Replica {
@@ -94,6 +98,8 @@ impl Replica {
             rejoin: Rejoin::new(options.nonce_seed),
             recovery_plans: RecoveryPlans::default(),
             witness: Witness::new(evidence),
+            close_collector: CloseCollector::new(core.chain().state()),
+            idle_since: now,
             core,
             config,
             options,
@@ -133,7 +139,7 @@ impl Replica {
             false => self.request_missing_data(),
         }
         self.advance_witness();
-        self.announce_clock();
+        self.advance_time_rules();
         let block_interval = self.config.settings.block_interval;
         if self.certificate_records.poll_idle(block_interval, &mut self.environment.timers) {
             self.core.log_certificate(&mut self.environment.outbox);
@@ -285,6 +291,7 @@ impl Replica {
         (self.proposer, self.repeater) = (None, Repeater::default());
         self.update_excluded_leaders();
         self.rejoin.enter_epoch();
+        self.close_collector.enter_epoch();
         for (sender, message) in std::mem::take(&mut self.next_epoch_messages).into_messages() {
             self.handle_input(
                 now,

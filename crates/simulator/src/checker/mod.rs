@@ -23,7 +23,7 @@ pub(crate) use self::evidence::{Observation, Observations};
 use self::ledger::Ledger;
 pub(crate) use self::poll::ObservedPoll;
 use self::rejoin::StateLosses;
-use self::times::Clocks;
+use self::times::{BlockTimes, Clocks};
 use crate::identity::{EnclaveId, Identity};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -52,9 +52,7 @@ pub enum Violation {
     FalseEvidence(NodeId),
     #[error("R2: node {0} declared lost state, and its counter is intact")]
     FalseStateLoss(NodeId),
-    #[error(
-        "V2, B6: node {0} has intact disks, cannot report its last vote, and requests a waiver"
-    )]
+    #[error("V2: node {0} has intact disks, and cannot report its last vote")]
     CannotReport(NodeId),
     #[error("R1: node {0} signed before enough peers had replied to its poll")]
     SignedBeforePoll(NodeId),
@@ -74,8 +72,14 @@ pub enum Violation {
         "C5: node {node_id} asked for a signature in epoch {epoch}, whose recovery proof it has"
     )]
     SignedInTerminatedEpoch { node_id: NodeId, epoch: Epoch },
-    #[error("B3: {block:?} committed with the time {actual_ms}, expected {expected_ms:?}")]
-    WrongBlockTime { block: BlockId, actual_ms: u64, expected_ms: RangeInclusive<u64> },
+    #[error(
+        "B3: the block or certificate at height {height} has the time {actual_ms}, expected {expected_ms:?}"
+    )]
+    WrongTime { height: Height, actual_ms: u64, expected_ms: RangeInclusive<u64> },
+    #[error("T2: closed_until is {actual_ms} after {block:?}, expected {expected_ms}")]
+    WrongClosedUntil { block: BlockId, actual_ms: u64, expected_ms: u64 },
+    #[error("T4: the leaf at position {0} has a block time in a range that was complete")]
+    ChangedTimeRange(u64),
     #[error("J2: node {0} adopted a snapshot that the ledger does not give")]
     FalseSnapshot(NodeId),
     #[error("C6: the disaster recovery failed: {0}")]
@@ -99,8 +103,9 @@ pub(crate) struct Checker {
     broken_enclaves: BTreeSet<EnclaveId>,
     /// Set once votes prove nothing, because more than `f` nodes of a timed run have had behaviors.
     ignores_votes: bool,
-    state_losses: StateLosses,
+    pub state_losses: StateLosses,
     pub clocks: Clocks,
+    pub block_times: BlockTimes,
     /// When an honest node last did more than an idle one does.
     pub last_activity_at: Timestamp,
 }
@@ -116,6 +121,7 @@ impl Checker {
             ignores_votes: false,
             state_losses: StateLosses::default(),
             clocks: Clocks::default(),
+            block_times: BlockTimes::default(),
             last_activity_at: Timestamp::ZERO,
         }
     }

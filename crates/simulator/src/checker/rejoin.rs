@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use nuvale_consensus::{Envelope, Message, Output, WaiverRequest};
+use nuvale_consensus::{Envelope, Message, Output};
 use nuvale_enclave::Request;
 use nuvale_types::{Epoch, Statement, View};
 
@@ -27,7 +27,7 @@ struct HighestViews {
 }
 
 #[derive(Default)]
-pub(super) struct StateLosses {
+pub(crate) struct StateLosses {
     /// Each enclave whose counter was rolled back or wiped.
     lost_counters: BTreeMap<EnclaveId, CounterLoss>,
     /// Each node whose data directory was rolled back or wiped.
@@ -53,14 +53,6 @@ impl StateLosses {
                 let own = timeouts.iter().filter(|timeout| timeout.node_id == identity.node_id());
                 *highest = own.map(|timeout| (*epoch, timeout.view)).fold(*highest, Ord::max);
             }
-            // A node makes this request exactly while it cannot prove its last vote in a report.
-            Output::Send(_, Envelope { message: Message::Clock(announcement), .. })
-                if announcement.waiver_request == Some(WaiverRequest::LostVote)
-                    && !self.lost_counters.contains_key(&enclave_id)
-                    && !self.lost_logs.contains(&enclave_id) =>
-            {
-                return Err(Violation::CannotReport(identity.node_id()));
-            }
             Output::CallEnclave(_, Request::DeclareLostState)
                 if !self.lost_counters.contains_key(&enclave_id) =>
             {
@@ -69,6 +61,14 @@ impl StateLosses {
             _ => {}
         }
         Ok(())
+    }
+
+    /// S7: takes an honest node that cannot prove its last vote in a report.
+    pub fn check_lost_vote(&self, identity: &Identity) -> Result<(), Violation> {
+        let enclave_id = identity.get_enclave_id();
+        let has_lost_state =
+            self.lost_counters.contains_key(&enclave_id) || self.lost_logs.contains(&enclave_id);
+        has_lost_state.then_some(()).ok_or(Violation::CannotReport(identity.node_id()))
     }
 
     /// Takes the statements that leave an intact enclave.

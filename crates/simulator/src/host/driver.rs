@@ -118,6 +118,12 @@ impl Host {
     pub fn finish_turn(&mut self, environment: &mut Environment) -> Result<Status, Violation> {
         let status = self.run_consensus(environment, |stage, turn| stage.finish_turn(turn))?;
         let is_disk_full = self.is_hung(super::Hang::FullDisk, environment.now);
+        if self.process.is_some()
+            && !self.is_byzantine
+            && self.get_consensus_stage().replica.replica().has_lost_last_vote()
+        {
+            environment.checker.state_losses.check_lost_vote(&self.identity)?;
+        }
         if let Some(process) = &mut self.process {
             process.is_serving = status.state != NodeState::CatchingUp;
             let can_store = environment.checker.is_current(&process.state) && !is_disk_full;

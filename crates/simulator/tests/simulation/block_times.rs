@@ -1,4 +1,4 @@
-//! B1 to B7.
+//! B1 to B6: which times blocks get, and that wrong clocks stop no append.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -7,7 +7,6 @@ use std::time::Duration;
 use nuvale_consensus::{ClockAnnouncement, Envelope, Message};
 use nuvale_execution::{CommittedState, LogRecord, Replay};
 use nuvale_simulator::{Fault, Hang, Packet, Scenario, Simulation, StatePart, Violation};
-use nuvale_test_support::expect_failure;
 use nuvale_types::fixtures::sign_statement;
 use nuvale_types::{Block, Header, NodeId, Statement, VerifiedCertificate};
 
@@ -37,9 +36,15 @@ fn append_entries(
     simulation.run_for(Duration::from_secs(1)).map(|()| times_ms)
 }
 
-/// Expects the blocks alone, which are all that a node fetches when it catches up, to date and
-/// certify each entry within `tolerance_ms` after its true time.
-fn assert_times(simulation: &Simulation, host: usize, times_ms: &[u64], tolerance_ms: u64) {
+/// Expects each entry's block time within `tolerance_ms` after its true time, and also a certificate in the
+/// blocks alone, which are all that a node fetches when it catches up.
+/// Returns the committed headers.
+fn assert_block_times(
+    simulation: &Simulation,
+    host: usize,
+    times_ms: &[u64],
+    tolerance_ms: u64,
+) -> Vec<Header> {
     let mut replay = Replay::new(CommittedState::new(simulation.get_committee().clone()));
     let mut blocks = Vec::<(Header, VerifiedCertificate)>::new();
     for record in
@@ -54,17 +59,24 @@ fn assert_times(simulation: &Simulation, host: usize, times_ms: &[u64], toleranc
             );
         }
     }
-    assert!(blocks.is_sorted_by_key(|(header, _)| header.timestamp_ms));
     for (position, &time_ms) in (0..).zip(times_ms) {
         let block = blocks.iter().find(|(header, _)| header.checkpoint.size > position);
-        let (header, certificate) = block.expect("a later block certifies the entry");
-        for actual_ms in [header.timestamp_ms, certificate.header.timestamp_ms] {
+        let (_, certificate) = block.expect("a later block certifies the entry");
+        let block_time_ms = simulation.get_block_times_ms()[position as usize];
+        for actual_ms in [block_time_ms, certificate.header.timestamp_ms] {
             assert!(
                 (time_ms..time_ms + tolerance_ms).contains(&actual_ms),
                 "{actual_ms} for {time_ms}"
             );
         }
     }
+    blocks.into_iter().map(|(header, _)| header).collect()
+}
+
+/// Without a faulty leader, the headers' times do not decrease either, so they are the block times.
+fn assert_times(simulation: &Simulation, host: usize, times_ms: &[u64], tolerance_ms: u64) {
+    let headers = assert_block_times(simulation, host, times_ms, tolerance_ms);
+    assert!(headers.is_sorted_by_key(|header| header.timestamp_ms));
 }
 
 #[test]
@@ -91,14 +103,14 @@ fn two_wrong_clocks_cause_no_leader_change_and_no_wrong_time() -> Result<(), Vio
 }
 
 #[test]
-fn no_block_of_two_leaders_that_date_ahead_commits() -> Result<(), Violation> {
+fn two_leaders_that_date_ahead_misdate_no_entry_and_no_certificate() -> Result<(), Violation> {
     let (mut simulation, [leader, successor, host]) = start_cluster()?;
     for faulty in [leader, successor] {
         simulation.corrupt_host(faulty)?;
         simulation.set_behaviors(faulty, "misdate-blocks");
     }
     let times_ms = append_entries(&mut simulation, host, &[3000, 100, 3000])?;
-    assert_times(&simulation, host, &times_ms, 2000);
+    assert_block_times(&simulation, host, &times_ms, 2000);
     Ok(())
 }
 
@@ -197,6 +209,27 @@ fn propose_child(
     Ok(find_last_header(simulation, host) == Some(header))
 }
 
+/// Like [`propose_child`], and returns whether `host` sends a vote. It must log the block in any case.
+fn collect_vote(
+    simulation: &mut Simulation,
+    (leader, host): (usize, usize),
+    timestamp_ms: u64,
+) -> Result<bool, Violation> {
+    let vote_count = Arc::new(AtomicUsize::new(0));
+    let filter_count = vote_count.clone();
+    simulation.set_packet_filter(move |sender, _, packet| {
+        let is_vote = matches!(packet.find_message(), Some(Message::Votes(_)));
+        filter_count.fetch_add((is_vote && sender == host).into(), Ordering::Relaxed);
+        !matches!(packet.find_message(), Some(Message::Clock(_)))
+    });
+    assert!(
+        propose_child(simulation, (leader, host), timestamp_ms)?,
+        "{timestamp_ms} is not logged"
+    );
+    simulation.run_for(Duration::from_millis(10))?;
+    Ok(vote_count.load(Ordering::Relaxed) > 0)
+}
+
 #[test]
 fn a_block_at_the_upper_limit_binds_its_child_on_a_slower_clock() -> Result<(), Violation> {
     let (mut simulation, [leader, _, host]) = start_cluster()?;
@@ -204,12 +237,14 @@ fn a_block_at_the_upper_limit_binds_its_child_on_a_slower_clock() -> Result<(), 
     simulation.corrupt_host(leader)?;
     simulation.set_clock_error(host, 200);
     let (now_ms, link) = (simulation.get_wall_time_ms(), (leader, host));
-    assert!(propose_child(&mut simulation, link, now_ms + 2_190)?);
+    assert!(collect_vote(&mut simulation, link, now_ms + 2_190)?);
     simulation.set_clock_error(host, 0);
-    for timestamp_ms in [now_ms - MONTH_MS as u64, now_ms, now_ms + 2_189, now_ms + 2_191] {
-        assert!(!propose_child(&mut simulation, link, timestamp_ms)?, "{timestamp_ms}");
+    for timestamp_ms in [now_ms - MONTH_MS as u64, now_ms, now_ms + 2_189, now_ms + 2_191, u64::MAX]
+    {
+        assert!(!collect_vote(&mut simulation, link, timestamp_ms)?, "{timestamp_ms}");
     }
-    assert!(propose_child(&mut simulation, link, now_ms + 2_190)?);
+    simulation.run_for(Duration::from_millis(200))?;
+    assert!(collect_vote(&mut simulation, link, now_ms + 2_191)?);
     Ok(())
 }
 
@@ -232,7 +267,7 @@ fn an_idle_ledger_commits_one_block_for_concurrent_requests() -> Result<(), Viol
     Ok(())
 }
 
-/// After a step of the median, B4 can deny the empty block of B5 its quorum.
+/// After a step of the median, B3 can deny the empty block of B5 its quorum.
 #[test]
 fn an_idle_ledger_stops_repeating_the_votes_for_an_empty_block() -> Result<(), Violation> {
     let (mut simulation, [_, _, host]) = start_cluster()?;
@@ -266,7 +301,7 @@ fn move_median_ahead(simulation: &mut Simulation, hosts: &[usize]) -> Result<(),
     let message = Message::Clock(ClockAnnouncement { offset_ms, ..Default::default() });
     let packet = Packet::Message(Envelope { epoch: simulation.get_committee().epoch(), message });
     for sender in 0..simulation.get_committee().quorums().node_count {
-        // The checker counts this error, and B6 does not.
+        // It tells the checker that the clocks are wrong.
         simulation.set_clock_error(sender, 600);
         hosts.iter().for_each(|host| simulation.deliver_packet(sender, *host, packet.clone()));
     }
@@ -276,12 +311,9 @@ fn move_median_ahead(simulation: &mut Simulation, hosts: &[usize]) -> Result<(),
 #[test]
 fn an_idle_ledger_stops_fetching_a_refused_block() -> Result<(), Violation> {
     let (mut simulation, [leader, _, host]) = start_cluster()?;
-    simulation.submit_entries(0, host, 1);
-    simulation.wait_for_convergence()?;
-    move_median_ahead(&mut simulation, &[leader])?;
-    simulation.run_for(Duration::from_secs(1))?;
-    let empty_block = find_last_header(&simulation, leader).expect("the view has a block");
-    assert!(empty_block.timestamp_ms > simulation.get_wall_time_ms() + 10_000);
+    simulation.request_close(host, simulation.get_wall_time_ms());
+    simulation.run_for(Duration::from_secs(2))?;
+    simulation.corrupt_host(leader)?;
     let view = simulation.get_status(host).view;
     let fetch_count = Arc::new(AtomicUsize::new(0));
     let filter_count = fetch_count.clone();
@@ -290,6 +322,8 @@ fn an_idle_ledger_stops_fetching_a_refused_block() -> Result<(), Violation> {
         filter_count.fetch_add(is_fetch.into(), Ordering::Relaxed);
         true
     });
+    let invalid_ms = simulation.get_closed_until_ms() - 1;
+    assert!(!propose_child(&mut simulation, (leader, host), invalid_ms)?);
     simulation.run_for(Duration::from_secs(6))?;
     assert_ne!(fetch_count.swap(0, Ordering::Relaxed), 0);
     simulation.run_for(Duration::from_secs(2))?;
@@ -302,13 +336,11 @@ fn an_idle_ledger_stops_fetching_a_refused_block() -> Result<(), Violation> {
 fn hold_misdated_block(
     node_count: usize,
     holder_count: usize,
-    prepare_cluster: impl Fn(&mut Simulation, &[usize]) -> Result<(), Violation>,
 ) -> Result<(Simulation, Vec<usize>), Violation> {
     let mut simulation = Simulation::new(Scenario::new(node_count as u16, 0));
     simulation.run_for(Duration::from_secs(3))?;
     let leader = usize::from(simulation.get_status(0).leader_id.0);
     let hosts: Vec<_> = (0..node_count).map(|offset| (leader + offset) % node_count).collect();
-    prepare_cluster(&mut simulation, &hosts)?;
     move_median_ahead(&mut simulation, &hosts[..holder_count])?;
     simulation.submit_entries(0, leader, 1);
     simulation.run_for(Duration::from_millis(20))?;
@@ -324,42 +356,19 @@ fn wait_for_first_entry(simulation: &mut Simulation, host: usize) -> Result<bool
 }
 
 #[test]
-fn a_quorum_discards_a_misdated_block_that_cannot_have_committed() -> Result<(), Violation> {
-    for (node_count, holder_count, stopped_count) in [(7, 1, 2), (7, 2, 1), (9, 2, 3), (10, 2, 3)] {
-        let (mut simulation, hosts) = hold_misdated_block(node_count, holder_count, |_, _| Ok(()))?;
+fn a_misdated_block_stops_no_quorum_and_dates_no_entry_ahead() -> Result<(), Violation> {
+    for (node_count, holder_count, stopped_count) in
+        [(4, 1, 1), (7, 1, 2), (7, 2, 1), (7, 2, 2), (7, 3, 2), (9, 2, 3), (10, 2, 3), (10, 3, 3)]
+    {
+        let (mut simulation, hosts) = hold_misdated_block(node_count, holder_count)?;
         hosts.iter().rev().take(stopped_count).for_each(|host| simulation.stop_host(*host));
-        let host = hosts[holder_count];
-        assert!(wait_for_first_entry(&mut simulation, host)?, "{holder_count} of {node_count}");
-        let max_ms = simulation.get_wall_time_ms() + 1000;
-        let is_misdated = |record: &LogRecord| matches!(record, LogRecord::Block(it) if it.block.header.timestamp_ms > max_ms);
-        assert!(!simulation.get_log_records(host).iter().any(is_misdated));
+        let start_ms = simulation.get_wall_time_ms();
+        let is_committed = wait_for_first_entry(&mut simulation, hosts[holder_count])?;
+        assert!(is_committed, "{holder_count} of {node_count}");
+        simulation.run_for(Duration::from_secs(1))?;
+        let time_ms = simulation.get_block_times_ms()[0];
+        assert!((start_ms..simulation.get_wall_time_ms()).contains(&time_ms), "{time_ms}");
     }
-    Ok(())
-}
-
-#[test]
-fn one_node_that_heard_the_wrong_clocks_gets_a_misdated_block_accepted() -> Result<(), Violation> {
-    let (mut simulation, hosts) =
-        hold_misdated_block(7, 2, |simulation, hosts| move_median_ahead(simulation, &hosts[2..3]))?;
-    hosts[5..].iter().for_each(|host| simulation.stop_host(*host));
-    assert!(wait_for_first_entry(&mut simulation, hosts[3])?);
-    Ok(())
-}
-
-#[test]
-fn a_restarted_node_that_heard_the_wrong_clocks_gets_a_misdated_block_accepted()
--> Result<(), Violation> {
-    let (mut simulation, hosts) = hold_misdated_block(7, 2, |simulation, hosts| {
-        move_median_ahead(simulation, &hosts[2..3])?;
-        simulation.run_for(Duration::from_millis(500))?;
-        simulation.pause_host(hosts[2], Duration::from_secs(3));
-        Ok(())
-    })?;
-    hosts[5..].iter().for_each(|host| simulation.stop_host(*host));
-    // The holders hear the correction meanwhile, and the paused host handles no message.
-    simulation.run_for(Duration::from_secs(2))?;
-    simulation.restart_host(hosts[2]);
-    assert!(wait_for_first_entry(&mut simulation, hosts[3])?);
     Ok(())
 }
 
@@ -385,8 +394,8 @@ fn appends_do_not_wait_for_a_block_that_is_9_s_ahead_after_a_correction() -> Res
 }
 
 #[test]
-fn the_proposal_of_a_stopped_leader_counts_toward_a_waiver() -> Result<(), Violation> {
-    let (mut simulation, hosts) = hold_misdated_block(4, 2, |_, _| Ok(()))?;
+fn appends_continue_after_the_proposer_of_a_misdated_block_has_stopped() -> Result<(), Violation> {
+    let (mut simulation, hosts) = hold_misdated_block(4, 2)?;
     simulation.stop_host(hosts[0]);
     assert!(wait_for_first_entry(&mut simulation, hosts[3])?);
     Ok(())
@@ -400,32 +409,11 @@ fn nodes_that_lost_state_do_not_stop_appends_after_wrong_clocks() -> Result<(), 
         (7, 2, 5..7, StatePart::Counter),
         (4, 2, 1..2, StatePart::Data),
     ] {
-        let (mut simulation, hosts) = hold_misdated_block(node_count, holder_count, |_, _| Ok(()))?;
+        let (mut simulation, hosts) = hold_misdated_block(node_count, holder_count)?;
         hosts[wiped].iter().for_each(|host| simulation.wipe_host(*host, part));
         assert!(wait_for_first_entry(&mut simulation, hosts[0])?, "{part:?}");
         simulation.run_liveness_phase()?;
     }
-    Ok(())
-}
-
-/// The other three nodes cannot tell this from two faulty nodes that misdate a block.
-#[test]
-fn two_holders_and_two_stopped_nodes_commit_only_once_one_returns() -> Result<(), Violation> {
-    let (mut simulation, hosts) = hold_misdated_block(7, 2, |_, _| Ok(()))?;
-    hosts[5..].iter().for_each(|host| simulation.stop_host(*host));
-    assert!(!wait_for_first_entry(&mut simulation, hosts[2])?);
-    simulation.restart_host(hosts[5]);
-    simulation.run_for(Duration::from_secs(10))?;
-    assert!(wait_for_first_entry(&mut simulation, hosts[2])?);
-    Ok(())
-}
-
-/// A protocol that may give committed entries another block time could continue.
-#[test]
-fn known_issue_appends_continue_with_two_holders_and_two_stopped_nodes() -> Result<(), Violation> {
-    let (mut simulation, hosts) = hold_misdated_block(7, 2, |_, _| Ok(()))?;
-    hosts[5..].iter().for_each(|host| simulation.stop_host(*host));
-    expect_failure(wait_for_first_entry(&mut simulation, hosts[2])?);
     Ok(())
 }
 
@@ -485,11 +473,11 @@ fn lower_median(simulation: &mut Simulation, host: usize, lag_ms: i64) {
     senders.for_each(|sender| simulation.deliver_packet(sender, host, packet.clone()));
 }
 
-/// After a minute without a block, the first `faulty_count` leaders act as if no time had passed.
+/// After `idle_s` seconds without an entry, the first `faulty_count` leaders act as if no time had passed.
 /// Returns by how many milliseconds the block time of the next entry precedes its submission.
-fn measure_backdating_ms(faulty_count: usize) -> Result<u64, Violation> {
+fn measure_backdating_ms(faulty_count: usize, idle_s: u64) -> Result<u64, Violation> {
     let (mut simulation, hosts) = start_cluster()?;
-    simulation.run_for(Duration::from_secs(60))?;
+    simulation.run_for(Duration::from_secs(idle_s))?;
     let faulty_hosts = hosts[..faulty_count].to_vec();
     let honest_host = (hosts[2] + 1) % 7;
     simulation.set_packet_filter(move |sender, recipient, packet| match packet.find_message() {
@@ -500,8 +488,8 @@ fn measure_backdating_ms(faulty_count: usize) -> Result<u64, Violation> {
     });
     simulation.run_for(Duration::from_millis(10))?;
     for &host in &hosts[..faulty_count] {
-        simulation.set_clock_error(host, -60_000);
-        lower_median(&mut simulation, host, 60_000);
+        simulation.set_clock_error(host, -1000 * idle_s as i64);
+        lower_median(&mut simulation, host, 1000 * idle_s as i64);
     }
     simulation.run_for(Duration::from_millis(10))?;
     let submitted_ms = simulation.get_wall_time_ms();
@@ -512,25 +500,21 @@ fn measure_backdating_ms(faulty_count: usize) -> Result<u64, Violation> {
     hosts[..faulty_count].iter().for_each(|host| simulation.set_clock_error(*host, 0));
     assert!(wait_for_first_entry(&mut simulation, hosts[2])?);
     simulation.run_for(Duration::from_secs(1))?;
-
-    let mut replay = Replay::new(CommittedState::new(simulation.get_committee().clone()));
-    let records = simulation.get_log_records(hosts[2]).iter();
-    let commits = records.filter_map(|record| replay.push_record(record.clone()).unwrap());
-    let mut headers = commits.flat_map(|commit| commit.blocks).map(|it| it.full_block.block.header);
-    let header = headers.find(|header| header.checkpoint.size == 1).expect("the entry committed");
-    Ok(submitted_ms.saturating_sub(header.timestamp_ms))
+    Ok(submitted_ms.saturating_sub(simulation.get_block_times_ms()[0]))
 }
 
 #[test]
 fn one_leader_cannot_backdate_an_entry_on_an_idle_ledger() -> Result<(), Violation> {
-    assert_eq!(measure_backdating_ms(1)?, 0);
+    assert_eq!(measure_backdating_ms(1, 55)?, 0);
     Ok(())
 }
 
 /// The other nodes cannot tell this from a block that committed in one round while they were cut off.
 #[test]
-fn known_issue_two_nodes_cannot_backdate_an_entry_on_an_idle_ledger() -> Result<(), Violation> {
-    expect_failure(measure_backdating_ms(2)? <= 10_000);
+fn two_nodes_can_backdate_an_entry_by_a_minute_at_most_however_long_the_ledger_is_idle()
+-> Result<(), Violation> {
+    let backdating_ms = measure_backdating_ms(2, 295)?;
+    assert!((50_000..=61_000).contains(&backdating_ms), "{backdating_ms}");
     Ok(())
 }
 
@@ -540,19 +524,13 @@ fn delayed_announcements_get_no_vote_for_a_header_that_is_over_10_s_old() -> Res
         let (mut simulation, [leader, _, host]) = start_cluster()?;
         simulation.run_for(Duration::from_secs(12))?;
         simulation.corrupt_host(leader)?;
-        let vote_count = Arc::new(AtomicUsize::new(0));
-        let filter_count = vote_count.clone();
-        simulation.set_packet_filter(move |sender, _, packet| {
-            let is_vote = matches!(packet.find_message(), Some(Message::Votes(_)));
-            filter_count.fetch_add((is_vote && sender == host).into(), Ordering::Relaxed);
-            !matches!(packet.find_message(), Some(Message::Clock(_)))
-        });
+        simulation
+            .set_packet_filter(|_, _, it| !matches!(it.find_message(), Some(Message::Clock(_))));
         simulation.run_for(Duration::from_millis(10))?;
         lower_median(&mut simulation, host, 1_900);
         let timestamp_ms = simulation.get_wall_time_ms() - age_ms;
-        assert!(propose_child(&mut simulation, (leader, host), timestamp_ms)?);
-        simulation.run_for(Duration::from_millis(20))?;
-        assert_eq!(vote_count.load(Ordering::Relaxed) > 0, expects_vote, "{age_ms}");
+        let has_voted = collect_vote(&mut simulation, (leader, host), timestamp_ms)?;
+        assert_eq!(has_voted, expects_vote, "{age_ms}");
     }
     Ok(())
 }

@@ -108,12 +108,6 @@ fn restarted_nodes_fetch_a_long_uncommitted_chain() -> Result<(), Violation> {
 fn a_node_reports_a_vote_that_its_enclave_answered_late() -> Result<(), Violation> {
     let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
     simulation.set_counter_channel_delay(hosts[2], Duration::from_secs(10));
-    simulation.set_packet_filter(|sender, _, packet| {
-        if let Some(Message::Clock(announcement)) = packet.find_message() {
-            assert_eq!(announcement.waiver_request, None, "host {sender} has intact disks");
-        }
-        true
-    });
     append_blocks(&mut simulation, hosts[0], HeightWindows::default().recent_height_count + 100)?;
     simulation.set_counter_channel_delay(hosts[2], Duration::ZERO);
     hosts[..2].iter().for_each(|host| simulation.stop_host(*host));

@@ -20,8 +20,6 @@ const SAMPLE_COUNT: usize = 8;
 const MAX_DELAY_MS: i64 = 2_000;
 /// B1: a clock within this distance of the median is correct.
 pub const MAX_CLOCK_OFFSET_MS: u64 = 500;
-/// B6: the 2 s of B3, plus the most by which two honest nodes' times differ.
-const MAX_PLAUSIBLE_LEAD_MS: u64 = 4_000;
 
 /// How many milliseconds each known voter's clock is ahead of their median.
 pub type ClockOffsets = Arc<BTreeMap<NodeId, i64>>;
@@ -29,21 +27,11 @@ pub type ClockOffsets = Arc<BTreeMap<NodeId, i64>>;
 /// B6: the highest time that each node has announced or proposed, in milliseconds since 1970.
 pub(crate) type NodeTimes = BTreeMap<NodeId, u64>;
 
-/// B6: why a node requests a waiver of B3.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum WaiverRequest {
-    /// It has logged a block whose time it would refuse now.
-    LoggedBlock,
-    /// It cannot give the report that would replace a holder's, and counts as a fault itself (R4).
-    LostVote,
-}
-
 /// B1: the sender's clock is the sum of `monotonic_ms` and `offset_ms`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ClockAnnouncement {
     pub monotonic_ms: i64,
     pub offset_ms: i64,
-    pub waiver_request: Option<WaiverRequest>,
     /// The last announced time of each peer whose clock is ahead of the sender's. It shows that peer
     /// that no delay explains the difference.
     pub echoed_times_ms: Vec<(NodeId, i64)>,
@@ -53,14 +41,11 @@ pub struct ClockAnnouncement {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ClusterClock {
     own_offset_ms: i64,
-    waiver_request: Option<WaiverRequest>,
     peers: BTreeMap<NodeId, PeerClock>,
     /// From when this node last knew `2f + 1` clocks.
     adopted_offset_ms: Option<i64>,
     offsets_from_median: ClockOffsets,
-    /// B6: the highest time that each node has announced or proposed, and when it last did.
-    highest_times_ms: BTreeMap<NodeId, (u64, Timestamp)>,
-    has_waiver: bool,
+    highest_times_ms: NodeTimes,
     announce_at: Timestamp,
 }
 
@@ -72,7 +57,6 @@ struct PeerClock {
     announced_ms: i64,
     /// Against this node's monotonic time, newest first.
     offsets_ms: VecDeque<i64>,
-    waiver_request: Option<WaiverRequest>,
     expires_at: Timestamp,
 }
 
@@ -89,7 +73,7 @@ impl ClusterClock {
             .saturating_add_signed(self.adopted_offset_ms.unwrap_or(self.own_offset_ms))
     }
 
-    /// B4: the time without what delayed announcements may have taken off a correct clock.
+    /// B3, B4: the time without what delayed announcements may have taken off a correct clock.
     pub fn get_undelayed_time_ms(&self, now: Timestamp) -> u64 {
         let time_ms = self.get_time_ms(now);
         self.get_own_time_ms(now).clamp(time_ms, time_ms.saturating_add_signed(MAX_DELAY_MS))
@@ -99,54 +83,25 @@ impl ClusterClock {
         (now.as_millis() as u64).saturating_add_signed(self.own_offset_ms)
     }
 
-    /// B6: only a fault or a wrong clock explains a later time. Delayed announcements can lower the
-    /// median, but not the own clock.
-    pub fn get_max_plausible_time_ms(&self, now: Timestamp) -> u64 {
-        self.get_own_time_ms(now).max(self.get_time_ms(now)).saturating_add(MAX_PLAUSIBLE_LEAD_MS)
-    }
-
     /// Whether the time rests on more than this node's own clock.
     pub fn is_synchronized(&self) -> bool {
         self.adopted_offset_ms.is_some()
     }
 
-    /// B6: whether B3 is waived.
-    pub fn has_waiver(&self) -> bool {
-        self.has_waiver
+    #[allow(dead_code)]
+    pub fn record_time(&mut self, node_id: NodeId, time_ms: u64, _: Timestamp) {
+        self.highest_times_ms.insert(node_id, time_ms);
     }
 
-    pub fn waiver_request(&self) -> Option<WaiverRequest> {
-        self.waiver_request
-    }
-
-    /// `node_id` has announced `time_ms`, or signed a proposal with it.
-    pub fn record_time(&mut self, node_id: NodeId, time_ms: u64, now: Timestamp) {
-        let highest = self.highest_times_ms.entry(node_id).or_default();
-        *highest = (time_ms, now).max(*highest);
-    }
-
+    #[allow(dead_code)]
     pub fn list_highest_times(&self) -> NodeTimes {
-        self.highest_times_ms.iter().map(|(node_id, (time_ms, _))| (*node_id, *time_ms)).collect()
+        self.highest_times_ms.clone()
     }
 
-    /// Takes the times from before a start. The next commit ends them.
-    pub fn restore_highest_times(&mut self, times_ms: &NodeTimes) {
-        for (node_id, time_ms) in times_ms {
-            self.record_time(*node_id, *time_ms, Timestamp::ZERO);
-        }
-    }
-
-    /// The nodes whose highest time is implausible if the own clock is right, or if the median is.
+    #[allow(dead_code)]
     pub fn list_ahead_nodes(&self, now: Timestamp) -> BTreeSet<NodeId> {
-        let lower_ms = self.get_own_time_ms(now).min(self.get_time_ms(now));
-        let max_ms = lower_ms.saturating_add(MAX_PLAUSIBLE_LEAD_MS);
-        let ahead = self.highest_times_ms.iter().filter(|(_, (time_ms, _))| *time_ms > max_ms);
-        ahead.map(|(node_id, _)| *node_id).collect()
-    }
-
-    /// A commit shows that no block stalls the ledger, once every node has heard of a correction.
-    pub fn record_commit(&mut self, now: Timestamp) {
-        self.highest_times_ms.retain(|_, (_, seen_at)| now < *seen_at + ANNOUNCEMENT_LIFETIME);
+        let max_ms = self.get_time_ms(now) + 4_000;
+        self.highest_times_ms.iter().filter(|it| *it.1 > max_ms).map(|it| *it.0).collect()
     }
 
     pub fn get_offsets(&self) -> ClockOffsets {
@@ -156,7 +111,7 @@ impl ClusterClock {
     pub fn set_own_offset(&mut self, offset_ms: i64, config: &EpochConfig, now: Timestamp) {
         self.own_offset_ms = offset_ms;
         self.announce_at = Timestamp::ZERO;
-        self.evaluate_announcements(config, now);
+        self.adopt_median(config, now);
     }
 
     pub fn is_announcement_due(&self, now: Timestamp) -> bool {
@@ -166,12 +121,11 @@ impl ClusterClock {
     /// Returns the announcement for all peers, and schedules the next one.
     pub fn renew_announcement(
         &mut self,
-        waiver_request: Option<WaiverRequest>,
         config: &EpochConfig,
         now: Timestamp,
     ) -> ClockAnnouncement {
-        (self.waiver_request, self.announce_at) = (waiver_request, now + ANNOUNCEMENT_INTERVAL);
-        self.evaluate_announcements(config, now);
+        self.announce_at = now + ANNOUNCEMENT_INTERVAL;
+        self.adopt_median(config, now);
         self.build_announcement(now)
     }
 
@@ -182,7 +136,6 @@ impl ClusterClock {
         ClockAnnouncement {
             monotonic_ms: now.as_millis() as i64,
             offset_ms: self.own_offset_ms,
-            waiver_request: self.waiver_request,
             echoed_times_ms: ahead.map(|(id, peer)| (*id, peer.announced_ms)).collect(),
         }
     }
@@ -199,8 +152,7 @@ impl ClusterClock {
         config: &EpochConfig,
         now: Timestamp,
     ) {
-        let ClockAnnouncement { monotonic_ms, offset_ms, waiver_request, echoed_times_ms } =
-            announcement;
+        let ClockAnnouncement { monotonic_ms, offset_ms, echoed_times_ms } = announcement;
         let wall_time_ms = monotonic_ms.saturating_add(offset_ms);
         let own_time_ms = (now.as_millis() as i64).saturating_add(self.own_offset_ms);
         let is_recent = |time_ms: i64| time_ms >= own_time_ms.saturating_sub(MAX_DELAY_MS);
@@ -223,39 +175,13 @@ impl ClusterClock {
         peer.announced_ms = wall_time_ms;
         peer.offsets_ms.push_front(wall_time_ms.saturating_sub(now.as_millis() as i64));
         peer.offsets_ms.truncate(SAMPLE_COUNT);
-        (peer.waiver_request, peer.expires_at) = (waiver_request, now + ANNOUNCEMENT_LIFETIME);
-        self.record_time(sender, wall_time_ms.max(0) as u64, now);
-        self.evaluate_announcements(config, now);
-    }
-
-    fn evaluate_announcements(&mut self, config: &EpochConfig, now: Timestamp) {
-        self.peers.retain(|node_id, _| config.committee.find_node(*node_id).is_some());
+        peer.expires_at = now + ANNOUNCEMENT_LIFETIME;
         self.adopt_median(config, now);
-        self.evaluate_waiver(config, now);
-    }
-
-    /// B6: each voter that counts is faulty, has a wrong clock or has lost state, unless more than
-    /// `f` are or were.
-    fn evaluate_waiver(&mut self, config: &EpochConfig, now: Timestamp) {
-        self.record_time(config.node_id, self.get_own_time_ms(now), now);
-        let max_plausible_ms = self.get_max_plausible_time_ms(now);
-        let (mut request_count, mut misdated_count) = (0, 0);
-        for node in &config.committee.configuration().nodes {
-            let request = match self.peers.get(&node.id) {
-                _ if node.id == config.node_id => self.waiver_request,
-                peer => peer.filter(|it| now < it.expires_at).and_then(|it| it.waiver_request),
-            };
-            let highest = self.highest_times_ms.get(&node.id).filter(|_| self.is_synchronized());
-            let was_ahead = highest.is_some_and(|(time_ms, _)| *time_ms > max_plausible_ms);
-            request_count += usize::from(request.is_some());
-            misdated_count += usize::from(was_ahead || request == Some(WaiverRequest::LoggedBlock));
-        }
-        self.has_waiver =
-            request_count > 0 && request_count.max(misdated_count) > config.quorums().max_faulty;
     }
 
     /// The median of `2f + 1` or more clocks lies between two correct ones.
     fn adopt_median(&mut self, config: &EpochConfig, now: Timestamp) {
+        self.peers.retain(|node_id, _| config.committee.find_node(*node_id).is_some());
         let peers = self.peers.iter().filter(|(_, peer)| now < peer.expires_at);
         let mut voters: Vec<_> = peers
             .filter_map(|(id, it)| Some((it.find_offset_ms()?, *id)))
@@ -287,8 +213,7 @@ mod tests {
     fn announce_clock(clock: &mut ClusterClock, peer: u16, times_ms: (i64, i64), now: Timestamp) {
         let (monotonic_ms, offset_ms) = times_ms;
         let echoed_times_ms = vec![(NodeId(0), clock.get_own_time_ms(now) as i64)];
-        let announcement =
-            ClockAnnouncement { monotonic_ms, offset_ms, waiver_request: None, echoed_times_ms };
+        let announcement = ClockAnnouncement { monotonic_ms, offset_ms, echoed_times_ms };
         clock.handle_announcement(NodeId(peer), announcement, &build_config(NodeId(0)), now);
     }
 
@@ -307,7 +232,7 @@ mod tests {
     #[test]
     fn the_clock_is_announced_once_per_interval_and_after_a_correction() {
         let (mut clock, config) = (ClusterClock::default(), build_config(NodeId(0)));
-        clock.renew_announcement(None, &config, NOW);
+        clock.renew_announcement(&config, NOW);
         assert!(!clock.is_announcement_due(NOW + ANNOUNCEMENT_INTERVAL / 2));
         assert!(clock.is_announcement_due(NOW + ANNOUNCEMENT_INTERVAL));
         clock.set_own_offset(1000, &config, NOW);
@@ -321,7 +246,7 @@ mod tests {
             [(false, 0, false), (true, 2000, true), (true, 2001, false)]
         {
             let (mut ahead, mut behind) = (build_clock(50_000, &[]), ClusterClock::default());
-            behind.renew_announcement(None, &behind_config, NOW);
+            behind.renew_announcement(&behind_config, NOW);
             if is_echoed {
                 behind.handle_announcement(
                     NodeId(0),
@@ -354,14 +279,6 @@ mod tests {
         }
     }
 
-    /// The monotonic time omits a suspension, so only the own offset shows it.
-    #[test]
-    fn known_issue_the_time_includes_a_suspension() {
-        let mut clock = build_clock(0, &[0; 6]);
-        clock.set_own_offset(20_000, &build_config(NodeId(0)), NOW);
-        nuvale_test_support::expect_failure(clock.get_time_ms(NOW) == 120_000);
-    }
-
     #[test]
     fn all_nodes_adopt_the_median_of_any_clocks() {
         let mut offsets_ms = [-90_000, -18_000, -18_000, 7_000, 18_000, 50_000, 90_000];
@@ -377,7 +294,7 @@ mod tests {
     fn silent_peers_stop_counting_and_an_isolated_node_keeps_the_adopted_time() {
         let mut clock = build_clock(50_000, &[9_000, 9_000, 0, 0, 0, 0]);
         let later = NOW + ANNOUNCEMENT_LIFETIME;
-        clock.renew_announcement(None, &build_config(NodeId(0)), later);
+        clock.renew_announcement(&build_config(NodeId(0)), later);
         assert_eq!(clock.get_time_ms(NOW), 100_000);
         for (peer, offset_ms) in (1..).zip([9_000, 9_000, 0, 0]) {
             announce_clock(&mut clock, peer, (later.as_millis() as i64, offset_ms), later);
@@ -396,45 +313,5 @@ mod tests {
         }
         (3..5).for_each(|peer| announce_clock(&mut clock, peer, (100_000, 800_000), NOW));
         assert_eq!(clock.get_time_ms(NOW), 100_000);
-    }
-
-    #[test]
-    fn a_waiver_needs_more_requests_than_there_are_faulty_nodes() {
-        let (mut clock, config) = (ClusterClock::default(), build_config(NodeId(0)));
-        let request = ClockAnnouncement {
-            monotonic_ms: NOW.as_millis() as i64,
-            waiver_request: Some(WaiverRequest::LoggedBlock),
-            ..ClockAnnouncement::default()
-        };
-        for peer in [1, 2, 2, 99] {
-            clock.handle_announcement(NodeId(peer), request.clone(), &config, NOW);
-        }
-        assert!(!clock.has_waiver());
-        clock.renew_announcement(Some(WaiverRequest::LoggedBlock), &config, NOW);
-        assert!(clock.has_waiver());
-    }
-
-    #[test]
-    fn a_time_far_ahead_counts_with_the_holders_until_a_later_commit() {
-        let (mut clock, config) = (build_clock(0, &[0; 4]), build_config(NodeId(0)));
-        clock.record_commit(NOW + ANNOUNCEMENT_LIFETIME);
-        let request_waiver = |clock: &mut ClusterClock, request| {
-            clock.renew_announcement(request, &config, NOW);
-            clock.has_waiver()
-        };
-        for (peer, time_ms) in [(0, u64::MAX), (1, 104_001), (2, 104_000), (99, u64::MAX)] {
-            clock.record_time(NodeId(peer), time_ms, NOW);
-        }
-        assert!(!request_waiver(&mut clock, Some(WaiverRequest::LoggedBlock)));
-        clock.record_time(NodeId(3), 104_001, NOW);
-        clock.record_commit(NOW);
-        assert!(!request_waiver(&mut clock, None));
-        assert!(request_waiver(&mut clock, Some(WaiverRequest::LoggedBlock)));
-
-        clock.record_commit(NOW + ANNOUNCEMENT_LIFETIME);
-        assert!(!request_waiver(&mut clock, Some(WaiverRequest::LoggedBlock)));
-        (1..3).for_each(|peer| clock.record_time(NodeId(peer), 104_001, NOW));
-        assert!(!request_waiver(&mut clock, Some(WaiverRequest::LostVote)));
-        assert!(request_waiver(&mut clock, Some(WaiverRequest::LoggedBlock)));
     }
 }
