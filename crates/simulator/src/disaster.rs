@@ -141,6 +141,10 @@ impl Simulation {
         for index in 0..self.hosts.len() {
             if !self.hosts[index].identity.is_listed(committee) {
                 self.stop_host(index);
+                // A later fault can start the lost hosts, which C6 excludes. Here they may be a quorum.
+                if plan.recovery.has_unproved_tail() {
+                    self.hosts[index].install_plans(plans.clone());
+                }
             } else if Some(index) != running {
                 self.hosts[index].install_plans(plans.clone());
             } else if self.environment.random.draw_bool(0.8) {

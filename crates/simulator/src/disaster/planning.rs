@@ -208,7 +208,9 @@ impl Simulation {
             Err(refusal) => refusal,
         };
         let is_expected = match &refusal {
-            Refusal::FalseReport { node_id, .. } | Refusal::UnconfirmedSnapshot { node_id, .. }
+            Refusal::FalseReport { node_id, .. }
+            | Refusal::StaleReport { node_id, .. }
+            | Refusal::UnconfirmedSnapshot { node_id, .. }
                 if reports.faulty_id == Some(*node_id) =>
             {
                 reports.remove_faulty_report();
