@@ -1,4 +1,4 @@
-"""The only way to mark an expected failure. It catches nothing, so a broken setup fails the test."""
+"""The only way to mark an expected failure. It catches nothing, so a broken setup fails."""
 
 import pytest
 
