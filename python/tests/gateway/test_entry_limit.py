@@ -112,9 +112,7 @@ def test_a_repeat_of_an_entry_above_a_lowered_limit_gets_its_receipt(cluster, tm
     assert len(run_command(*command).splitlines()) == 2
 
 
-def test_a_gateway_accepts_the_repeat_of_another_writers_entry_above_a_lowered_limit(
-    cluster
-):
+def test_a_gateway_accepts_the_repeat_of_another_writers_entry_above_a_lowered_limit(cluster):
     gateway = Gateway(cluster).start_process()
     assert gateway.put_entry(0, 0, b"opens the writer").status == 200
     original = cluster.create_client().open_stream(first_sequence=1).append(bytes(3000))
