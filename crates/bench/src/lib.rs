@@ -8,6 +8,7 @@ pub mod generator;
 pub mod history;
 pub mod hostile_submissions;
 pub mod payload;
+mod payment_message;
 pub mod schedule;
 pub mod statistics;
 pub mod workload;

@@ -1,17 +1,40 @@
-//! Incompressible payloads that identify themselves, so that a history need not store them.
+//! Payloads that identify themselves, so that a history need not store them.
 //!
-//! The first 8 bytes are a permutation of a counter, which makes all payloads of a connection
+//! In a random payload, the first 8 bytes are a permutation of a counter, which makes all payloads of a connection
 //! distinct. Each connection starts its counter at a random 64-bit value in every run. The other
 //! bytes are a pseudorandom function of the counter and the length.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Deserialize;
+
+use crate::payment_message::{MIN_MESSAGE_BYTES, fill_message, parse_counter};
 
 /// The shortest payload that holds its counter.
-pub const MIN_PAYLOAD_BYTES: usize = 8;
+const MIN_PAYLOAD_BYTES: usize = 8;
 
 /// An odd number without structure: the fractional bits of the square root of 3.
 const MULTIPLIER: u64 = 0xbb67_ae85_84ca_a73b;
 const MULTIPLIER_INVERSE: u64 = invert_odd(MULTIPLIER);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum PayloadFormat {
+    /// Incompressible.
+    #[default]
+    Random,
+    /// A credit transfer, whose message ID is the permuted counter.
+    #[serde(alias = "ISO20022")]
+    Iso20022,
+}
+
+impl PayloadFormat {
+    pub fn get_min_bytes(self) -> usize {
+        match self {
+            Self::Random => MIN_PAYLOAD_BYTES,
+            Self::Iso20022 => MIN_MESSAGE_BYTES,
+        }
+    }
+}
 
 /// The payloads of one connection in one run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,9 +43,12 @@ pub struct PayloadSeries {
 }
 
 impl PayloadSeries {
-    /// Overwrites `payload`, of at least `MIN_PAYLOAD_BYTES`, with the payload at `entry_index`.
-    pub fn fill_payload(self, entry_index: u64, payload: &mut [u8]) {
+    /// Overwrites `payload`, of at least the format's minimum length, with the payload at `entry_index`.
+    pub fn fill_payload(self, format: PayloadFormat, entry_index: u64, payload: &mut [u8]) {
         let mut word = permute(self.first_counter.wrapping_add(entry_index), MULTIPLIER);
+        if format == PayloadFormat::Iso20022 {
+            return fill_message(word, payload);
+        }
         let mut state = word ^ permute(payload.len() as u64, MULTIPLIER);
         let (chunks, remainder) = payload.as_chunks_mut::<8>();
         for chunk in chunks {
@@ -35,13 +61,17 @@ impl PayloadSeries {
 
     /// Returns the index, below `entry_count`, at which the series has exactly `payload`.
     pub fn find_entry_index(self, payload: &[u8], entry_count: u64) -> Option<u64> {
-        let counter = permute(u64::from_le_bytes(*payload.first_chunk()?), MULTIPLIER_INVERSE);
+        let (format, word) = match parse_counter(payload) {
+            Some(word) if payload.len() >= MIN_MESSAGE_BYTES => (PayloadFormat::Iso20022, word),
+            _ => (PayloadFormat::Random, u64::from_le_bytes(*payload.first_chunk()?)),
+        };
+        let counter = permute(word, MULTIPLIER_INVERSE);
         let entry_index = counter.wrapping_sub(self.first_counter);
         if entry_index >= entry_count {
             return None;
         }
         let mut expected = vec![0; payload.len()];
-        self.fill_payload(entry_index, &mut expected);
+        self.fill_payload(format, entry_index, &mut expected);
         (expected == payload).then_some(entry_index)
     }
 }
@@ -70,7 +100,7 @@ mod tests {
 
     fn build_payload(entry_index: u64, length: usize) -> Vec<u8> {
         let mut payload = vec![0; length];
-        SERIES.fill_payload(entry_index, &mut payload);
+        SERIES.fill_payload(PayloadFormat::Random, entry_index, &mut payload);
         payload
     }
 
@@ -81,6 +111,16 @@ mod tests {
             assert_eq!(SERIES.find_entry_index(&payload, 100), Some(entry_index));
             assert_eq!(SERIES.find_entry_index(&payload, entry_index), None);
         }
+    }
+
+    #[test]
+    fn payment_message_identifies_its_index_unless_it_is_altered() {
+        let mut payload = vec![0; 2048];
+        SERIES.fill_payload(PayloadFormat::Iso20022, 5, &mut payload);
+        assert_eq!(SERIES.find_entry_index(&payload, 100), Some(5));
+        assert_eq!(SERIES.find_entry_index(&payload[..1000], 100), None);
+        payload[1500] ^= 1;
+        assert_eq!(SERIES.find_entry_index(&payload, 100), None);
     }
 
     #[test]

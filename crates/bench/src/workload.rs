@@ -7,7 +7,7 @@ use nuvale_types::limits::{MAX_CLIENTS, MAX_ENTRY_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::BenchError;
-use crate::payload::MIN_PAYLOAD_BYTES;
+use crate::payload::PayloadFormat;
 
 /// The highest arrival rate, in entries per second, after scaling.
 const MAX_RATE: f64 = 20_000_000.0;
@@ -50,6 +50,8 @@ pub struct Workload {
     pub burst_size: u32,
     pub member_skew: MemberSkew,
     pub entry_sizes: Vec<SizeRange>,
+    #[serde(default)]
+    pub payload_format: PayloadFormat,
     pub phases: Vec<Phase>,
     #[serde(default)]
     pub reads: Reads,
@@ -281,7 +283,11 @@ impl Workload {
         for (index, range) in self.entry_sizes.iter().enumerate() {
             let name = |key| format!("entry_sizes[{index}].{key}");
             let (min_bytes, limit) = (f64::from(range.min_bytes), MAX_ENTRY_BYTES as f64);
-            check_range(name("min_bytes"), min_bytes, MIN_PAYLOAD_BYTES as f64..=limit)?;
+            check_range(
+                name("min_bytes"),
+                min_bytes,
+                self.payload_format.get_min_bytes() as f64..=limit,
+            )?;
             check_range(name("max_bytes"), range.max_bytes.into(), min_bytes..=limit)?;
             check_range(name("weight"), range.weight, 0.0..=1e12)?;
         }

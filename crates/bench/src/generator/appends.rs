@@ -15,7 +15,7 @@ use super::recorder::{OfferedEntry, SharedRecorder};
 use super::worker::RunContext;
 use crate::BenchError;
 use crate::history::Record;
-use crate::payload::PayloadSeries;
+use crate::payload::{PayloadFormat, PayloadSeries};
 use crate::schedule::{
     Arrival, ConnectionPlan, Purpose, Schedule, SizeSampler, get_max_queued_bytes, seed_random,
     sum_shares,
@@ -30,6 +30,7 @@ struct Connection {
     session: Arc<Session>,
     writer: StreamWriter,
     payloads: PayloadSeries,
+    payload_format: PayloadFormat,
     offered_count: u64,
 }
 
@@ -137,7 +138,13 @@ impl Connection {
         let (stream, payloads) = (writer.stream(), PayloadSeries { first_counter: rand::random() });
         recorder.lock().push_record(Record::Connection { connection_index, stream, payloads });
         recorder.lock().pending_entries.push(session.pending_entries.clone());
-        Ok(Self { session, writer, payloads, offered_count: 0 })
+        Ok(Self {
+            session,
+            writer,
+            payloads,
+            payload_format: context.workload.payload_format,
+            offered_count: 0,
+        })
     }
 
     fn offer_entries(&mut self, arrival: Arrival, sizes: &mut SizeSampler) {
@@ -148,7 +155,7 @@ impl Connection {
             self.offered_count += 1;
             // With a shared buffer, one slow stream would retain the payloads of all the others.
             let mut payload = vec![0; sizes.draw_length()];
-            self.payloads.fill_payload(entry_index, &mut payload);
+            self.payloads.fill_payload(self.payload_format, entry_index, &mut payload);
             let entry = OfferedEntry { connection_index, entry_index, scheduled_ns };
             let tag = self.session.pending_entries.lock().insert(entry) as u64;
             if let Err(error) = self.writer.append_tagged(payload.into(), tag) {

@@ -8,7 +8,7 @@ use nuvale_bench::check::{
     ClusterState, LedgerScan, Observations, Promise, Violations, find_violations,
 };
 use nuvale_bench::history::{Append, Fingerprint, HistoryWriter, Outcome, Read, Record};
-use nuvale_bench::payload::PayloadSeries;
+use nuvale_bench::payload::{PayloadFormat, PayloadSeries};
 use nuvale_execution::fixtures::ChainBuilder;
 use nuvale_execution::{Commit, LogRecord};
 use nuvale_types::fixtures::build_configuration;
@@ -46,7 +46,7 @@ pub fn build_genesis() -> Committee {
 
 fn build_payload(entry_index: u64) -> [u8; 50] {
     let mut payload = [0; 50];
-    PAYLOADS.fill_payload(entry_index, &mut payload);
+    PAYLOADS.fill_payload(PayloadFormat::Random, entry_index, &mut payload);
     payload
 }
 

@@ -1,0 +1,216 @@
+#!/usr/bin/env python3
+"""Times several builds or settings alternately, on one or many hosts. See docs/benchmarking.md."""
+
+import argparse
+import json
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+
+@dataclass
+class Variant:
+    name: str
+    executable: str
+    init_options: list[str] = field(default_factory=list)
+    node_settings: str = ""
+    stopped_nodes: list[int] = field(default_factory=list)
+
+
+@dataclass
+class Workload:
+    path: str
+    rate_scale: float = 1
+
+    def get_name(self) -> str:
+        return f"{Path(self.path).stem}-x{self.rate_scale:g}"
+
+    def read_duration_s(self) -> float:
+        phases = tomllib.loads(Path(self.path).read_text("utf-8-sig"))["phases"]
+        return float(sum(phase["duration_s"] for phase in phases))
+
+
+@dataclass
+class Run:
+    workload: Workload
+    variant: Variant
+    round_index: int
+    # Seconds from the start of the series.
+    start_s: float
+    end_s: float
+
+    def get_name(self) -> str:
+        return f"{self.workload.get_name()}.{self.variant.name}.{self.round_index}"
+
+
+@dataclass
+class Plan:
+    node_hosts: list[str]
+    generator_hosts: list[str]
+    workloads: list[Workload]
+    variants: list[Variant]
+    round_count: int = 3
+    node_count: int = 0
+    start_s: float = 6
+    stop_s: float = 3
+
+    def list_node_ids(self) -> range:
+        return range(self.node_count or len(self.node_hosts))
+
+    def iter_runs(self) -> Iterator[Run]:
+        """Reverses every other round, so that a drift in speed favors no variant."""
+        end_s = 0.0
+        for index in range(self.round_count):
+            for workload in self.workloads:
+                for variant in self.variants[:: -1 if index % 2 else 1]:
+                    start_s = end_s
+                    end_s += self.start_s + workload.read_duration_s() + self.stop_s
+                    yield Run(workload, variant, index, start_s, end_s)
+
+
+def read_plan(path: str) -> Plan:
+    values = tomllib.loads(Path(path).read_text("utf-8-sig"))
+    values["workloads"] = [Workload(**item) for item in values["workloads"]]
+    values["variants"] = [Variant(**item) for item in values["variants"]]
+    return Plan(**values)
+
+
+def prepare_ledgers(plan: Plan, options: argparse.Namespace) -> None:
+    for variant in plan.variants:
+        directory = options.ledger_dir / variant.name
+        command = [variant.executable, "init", f"--cluster-dir={directory}", *variant.init_options]
+        command += [f"--nodes={len(plan.list_node_ids())}", f"--hosts={','.join(plan.node_hosts)}"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        for node_id in plan.list_node_ids():
+            (directory / f"nodes/{node_id}/node.toml").write_text(variant.node_settings)
+    print(f"the series takes {max(run.end_s for run in plan.iter_runs()):.0f} s")
+
+
+def execute_run(plan: Plan, run: Run, options: argparse.Namespace) -> None:
+    """Runs this host's nodes and generators on a copy of the variant's empty ledger."""
+    with ExitStack() as resources:
+        directory = resources.enter_context(tempfile.TemporaryDirectory(dir=options.state_dir))
+        shutil.copytree(options.ledger_dir / run.variant.name, directory, dirs_exist_ok=True)
+        log = resources.enter_context((options.output_dir / f"{run.get_name()}.log").open("a"))
+
+        def start_command(*arguments: str) -> subprocess.Popen[bytes]:
+            command = [run.variant.executable, *arguments, f"--cluster-dir={directory}"]
+            process = resources.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
+            resources.callback(process.kill)
+            return process
+
+        def compute_delay_s(offset_s: float) -> float:
+            return max(0.0, float(options.start_at) + offset_s - time.time())
+
+        time.sleep(compute_delay_s(run.start_s))
+        for node_id in plan.list_node_ids():
+            host = plan.node_hosts[node_id % len(plan.node_hosts)]
+            if host == options.host and node_id not in run.variant.stopped_nodes:
+                start_command("node", f"--node={node_id}")
+        time.sleep(compute_delay_s(run.start_s + plan.start_s / 3))
+        generators = [
+            start_command(
+                "bench",
+                f"--workload={run.workload.path}",
+                f"--rate-scale={run.workload.rate_scale}",
+                f"--instance={index}",
+                f"--instance-count={len(plan.generator_hosts)}",
+                f"--start-at={options.start_at + run.start_s + plan.start_s}",
+                f"--json={options.output_dir / run.get_name()}.{index}.json",
+            )
+            for index, host in enumerate(plan.generator_hosts)
+            if host == options.host
+        ]
+        # Another host's generator may still need this host's nodes.
+        time.sleep(compute_delay_s(run.end_s - plan.stop_s / 3))
+        for generator in generators:
+            if generator.poll() != 0:
+                print(f"{run.get_name()}: a generator failed or is late", file=sys.stderr)
+
+
+def execute_series(plan: Plan, options: argparse.Namespace) -> None:
+    if options.host not in plan.node_hosts + plan.generator_hosts:
+        sys.exit(f"--host {options.host} is in neither node_hosts nor generator_hosts")
+    if options.start_at < time.time():
+        sys.exit(f"--start-at {options.start_at} is in the past")
+    options.output_dir.mkdir(parents=True, exist_ok=True)
+    for run in plan.iter_runs():
+        execute_run(plan, run, options)
+
+
+def merge_reports(plan: Plan, run: Run, directories: list[Path]) -> dict[str, Any] | None:
+    """Returns the run's `total`, unless a generator wrote no report."""
+    paths = [path for it in directories for path in it.glob(f"{run.get_name()}.*.json")]
+    if len(paths) != len(plan.generator_hosts):
+        return None
+    with tempfile.NamedTemporaryFile() as merged:
+        command = [run.variant.executable, "bench-merge", f"--json={merged.name}", *map(str, paths)]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        return dict(json.loads(Path(merged.name).read_text())["total"])
+
+
+def format_values(values: list[float], digit_count: int) -> str:
+    """The median, and the range in parentheses."""
+    with suppress(statistics.StatisticsError):
+        figures = statistics.median(values), min(values), max(values)
+        return "{} ({} to {})".format(*(f"{it:.{digit_count}f}" for it in figures))
+    return "none"
+
+
+def print_report(plan: Plan, options: argparse.Namespace) -> None:
+    totals: dict[tuple[str, str], dict[int, dict[str, Any]]] = defaultdict(dict)
+    for run in plan.iter_runs():
+        rounds = totals[run.workload.get_name(), run.variant.name]
+        if total := merge_reports(plan, run, options.output_dirs):
+            rounds[run.round_index] = total
+    print("| Workload | Variant | Runs | p50 (ms) | p99 (ms) | p50 ratio | Failed appends |")
+    print("|---" * 7 + "|")
+    for (workload_name, variant_name), rounds in totals.items():
+        baseline = totals[workload_name, plan.variants[0].name]
+        ratios = [rounds[it]["p50_ms"] / baseline[it]["p50_ms"] for it in rounds if it in baseline]
+        cells = [
+            *(workload_name, variant_name, f"{len(rounds)} of {plan.round_count}"),
+            *(
+                format_values([it[key] for it in rounds.values()], 1)
+                for key in ("p50_ms", "p99_ms")
+            ),
+            format_values(ratios, 2),
+            str(sum(it["failed_count"] for it in rounds.values())),
+        ]
+        print(f"| {' | '.join(cells)} |")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    prepare, run, report = map(commands.add_parser, ("prepare", "run", "report"))
+    for command, function in (
+        (prepare, prepare_ledgers),
+        (run, execute_series),
+        (report, print_report),
+    ):
+        command.add_argument("plan")
+        command.set_defaults(function=function)
+    for command in prepare, run:
+        command.add_argument("ledger_dir", type=Path, help="the empty ledger of each variant")
+    run.add_argument("--host", required=True, help="this host's name in the plan")
+    run.add_argument("--start-at", type=int, required=True, help="a Unix time, equal on all hosts")
+    run.add_argument("--state-dir", type=Path, required=True, help="on the disk to be measured")
+    run.add_argument("--output-dir", type=Path, required=True)
+    report.add_argument("output_dirs", type=Path, nargs="+")
+    options = parser.parse_args()
+    options.function(read_plan(options.plan), options)
+
+
+if __name__ == "__main__":
+    main()
