@@ -99,6 +99,12 @@ class LocalCluster(ExitStack):
         self.processes[name] = process
         return process
 
+    def initialize_archive(self, directory, *node_ids):
+        directory.mkdir(parents=True, exist_ok=True)
+        for node_id in node_ids:
+            options = ["--cluster", self.cluster_file, "--node", node_id]
+            run_command(BINARY, "archive", "init", *options, directory.as_uri())
+
     def start_nodes(self, node_ids, *extra_options):
         for node_id in node_ids:
             options = ["--cluster-dir", self.directory, "--node", node_id, "--log-format", "json"]

@@ -11,7 +11,7 @@ pub use nuvale_api::proto::NodeState;
 use nuvale_api::resolver::resolve_address;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{
-    Block, Digest, Epoch, Evidence, FormatVersion, Height, NodeId, NodeIdentity,
+    ArchiveId, Block, Digest, Epoch, Evidence, FormatVersion, Height, NodeId, NodeIdentity,
     VerifiedCertificate, VerifiedEvidence, VerifyError, View,
 };
 use tokio::time::timeout;
@@ -68,7 +68,7 @@ pub struct NodeStatus {
     pub missing_entry_count: Option<u64>,
     /// The entries that it lacks after an accepted loss, apart from `missing_entry_count`.
     pub lost_entry_count: u64,
-    /// The positions that are missing or lost. `None` during a start, and before release 0.6.0.
+    /// The positions that are missing or lost. `None` during a start.
     pub history_gaps: Option<Vec<Range<u64>>>,
 }
 
@@ -104,10 +104,8 @@ fn overrule_readiness(reports: &mut [NodeReport], max_faulty: usize) {
 pub struct ChallengeAnswer {
     /// Equal on all nodes that hold the selected entries.
     pub digest: Digest,
-    /// Equal on nodes that share an archive. `None` if all data is on the node's own disk.
-    pub archive_id: Option<Digest>,
-    /// The digests of an S3 URL and of the random object at it, which distinguish servers with equal names.
-    pub archive_instance_id: Option<(Digest, Digest)>,
+    /// `None` if all data is on the node's own disk.
+    pub archive_id: Option<ArchiveId>,
 }
 
 /// Consecutive blocks with their encoded batches. Only their replay verifies them.

@@ -19,8 +19,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A node whose answer to a challenge changes more often does not count.
 const MAX_ANSWER_CHANGES: usize = 2;
 
-type NodeVersions = BTreeMap<NodeId, String>;
-
 impl Client {
     /// Fails unless an epoch with the configuration `next` could follow `current`
     /// and commit at once, and `min_history_copies` remaining nodes hold the whole ledger. The default
@@ -32,11 +30,11 @@ impl Client {
         min_history_copies: Option<usize>,
     ) -> Result<(), Error> {
         check_promotions(current, next).map_err(build_refusal)?;
-        let (size, versions) = wait_until_ready(self, current, next).await?;
+        let size = wait_until_ready(self, current, next).await?;
         let challenge = HistoryChallenge::new(current.configuration(), next, min_history_copies);
         let Some(challenge) = challenge else { return Ok(()) };
         let remaining_ids = challenge.remaining_ids().to_vec();
-        run_challenge(self, challenge.with_versions(versions), size).await?;
+        run_challenge(self, challenge, size).await?;
         let epochs = self.cluster().get_epochs();
         if min_history_copies != Some(0)
             && epochs.proofs().iter().any(|proof| proof.certificate.header.is_recovery())
@@ -52,40 +50,33 @@ fn build_refusal(cause: impl ToString) -> Error {
     Error::UnsafeChange(cause.to_string())
 }
 
-/// Returns the ledger's size, and the version of each node that has answered.
+/// Returns the ledger's size.
 async fn wait_until_ready(
     client: &Client,
     current: &Committee,
     next: &Configuration,
-) -> Result<(u64, NodeVersions), Error> {
+) -> Result<u64, Error> {
     let deadline = Instant::now() + client.0.options.timeout;
-    let mut versions = NodeVersions::new();
-    let mut statuses = fetch_statuses(client, current, &mut versions).await;
+    let mut statuses = fetch_statuses(client, current).await;
     loop {
         let reference_size = find_reference_size(current, &statuses)
             .ok_or(Error::TooFewStatuses { count: statuses.len(), epoch: current.epoch() });
         tokio::time::sleep(POLL_INTERVAL).await;
-        statuses = fetch_statuses(client, current, &mut versions).await;
+        statuses = fetch_statuses(client, current).await;
         let result = reference_size.and_then(|size| {
             check_readiness(current, next, &statuses, size).map_err(build_refusal)?;
             Ok(size)
         });
         let has_epoch_ended = client.cluster().get_committee().epoch() > current.epoch();
         if result.is_ok() || has_epoch_ended || Instant::now() >= deadline {
-            return result.map(|size| (size, versions));
+            return result;
         }
     }
 }
 
-/// Also updates `versions`.
-async fn fetch_statuses(
-    client: &Client,
-    current: &Committee,
-    versions: &mut NodeVersions,
-) -> ReportedStatuses {
+async fn fetch_statuses(client: &Client, current: &Committee) -> ReportedStatuses {
     let statuses = client.get_status().await.into_iter().filter_map(|report| {
         let status = report.status.ok().filter(|status| status.epoch == current.epoch())?;
-        versions.insert(report.node_id, status.version);
         let status = ReportedStatus {
             has_rejoined: matches!(status.state, NodeState::Active | NodeState::Standby),
             committed_size: status.committed_size,
@@ -111,7 +102,7 @@ async fn run_challenge(
         async move {
             match cause {
                 Some(cause) => Err(cause),
-                None => (client.challenge_verified_copy(node_id, nonce, size, true).await)
+                None => (client.challenge_verified_copy(node_id, nonce, size).await)
                     .map_err(|error| error.to_string()),
             }
         }
@@ -170,7 +161,6 @@ where
                 }
                 Ok(answer) => {
                     challenge.record_answer(node_id, answer.digest, answer.archive_id);
-                    challenge.record_instance_id(node_id, answer.archive_instance_id);
                     answers.insert(node_id, answer);
                 }
                 Err(error) => failures += &format!("\n  {error}"),
@@ -189,8 +179,9 @@ mod tests {
     use super::*;
 
     fn build_answer(archive_byte: u8) -> Result<ChallengeAnswer, Error> {
-        let archive_id = Some(Digest([archive_byte; 32]));
-        Ok(ChallengeAnswer { digest: Digest::ZERO, archive_id, archive_instance_id: None })
+        let instance_id = Some(Digest([archive_byte; 32]));
+        let archive_id = Some(nuvale_types::ArchiveId { instance_id, bucket_and_url: None });
+        Ok(ChallengeAnswer { digest: Digest::ZERO, archive_id })
     }
 
     /// Nodes 0 to 3 remain, and each first reports an archive of its own.

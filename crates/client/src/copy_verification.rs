@@ -34,17 +34,15 @@ impl Client {
     /// Fails if the node has lost entries that another has (J7).
     pub async fn verify_copy(&self, node_id: NodeId) -> Result<(), Error> {
         let nonce = Digest(generate_random_bytes());
-        self.challenge_verified_copy(node_id, nonce, 0, false).await.map(drop)
+        self.challenge_verified_copy(node_id, nonce, 0).await.map(drop)
     }
 
-    /// Like [`Client::challenge_history`] after [`Client::verify_copy`]. With `accepts_old_release`, a node
-    /// of a release up to 0.4.0, which cannot verify its copy, passes with the challenge alone.
+    /// Like [`Client::challenge_history`] after [`Client::verify_copy`].
     pub(crate) async fn challenge_verified_copy(
         &self,
         node_id: NodeId,
         nonce: Digest,
         size: u64,
-        accepts_old_release: bool,
     ) -> Result<ChallengeAnswer, Error> {
         let request =
             &ChallengeHistoryRequest { nonce: encode(&nonce).into(), size, verifies_copy: true };
@@ -57,8 +55,6 @@ impl Client {
                 let answer =
                     (answer, LostEntries { node_id, count: response.lost_entry_count, positions });
                 let cause = match response.verified_bytes {
-                    None if accepts_old_release => return Ok((answer, None)),
-                    None => "its release cannot verify its copy: upgrade it",
                     _ if response.is_copy_verified => return Ok((answer, None)),
                     bytes if bytes == previous_bytes => "the verification of its copy has stalled",
                     bytes => return Ok((answer, bytes)),
@@ -87,12 +83,8 @@ impl Node {
         request: &ChallengeHistoryRequest,
     ) -> Result<(ChallengeAnswer, ChallengeHistoryResponse), NodeError> {
         let response = self.rpc.challenge_history(request.clone()).await?.into_inner();
-        let archive_id = nuvale_api::decode_hashes(&response.archive_id)?.pop();
-        let hashes = nuvale_api::decode_hashes(&response.archive_instance_id)?;
-        let archive_instance_id = <[_; 2]>::try_from(hashes).ok().map(Into::into);
-        Ok((
-            ChallengeAnswer { digest: decode(&response.digest)?, archive_id, archive_instance_id },
-            response,
-        ))
+        let archive_id = (!response.archive_id.is_empty()).then(|| decode(&response.archive_id));
+        let (digest, archive_id) = (decode(&response.digest)?, archive_id.transpose()?);
+        Ok((ChallengeAnswer { digest, archive_id }, response))
     }
 }

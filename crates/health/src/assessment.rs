@@ -148,10 +148,7 @@ impl ClusterView<'_> {
     }
 
     fn count_complete_copies(&self) -> usize {
-        let reports = self.iter_complete_reports();
-        nuvale_types::count_independent_copies(
-            reports.map(|it| (it.archive_id, it.archive_instance_id)),
-        )
+        nuvale_types::count_independent_copies(self.iter_complete_reports().map(|it| it.archive_id))
     }
 
     /// J5: of `max_faulty + 1` nodes that claim a complete copy, one has it.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nuvale_consensus::{MAX_CLOCK_OFFSET_MS, NodeState};
-use nuvale_types::{Digest, Epoch};
+use nuvale_types::{ArchiveId, Epoch};
 
 use crate::cause::{Cause, CauseKind};
 use crate::meters::PROGRESS_TIMEOUT;
@@ -51,9 +51,7 @@ pub struct Measurements {
     /// For how long an archive that holds files has been unreachable.
     pub archive_outage_duration: Duration,
     /// Of the bucket or directory that holds part of its history.
-    pub archive_id: Option<Digest>,
-    /// See [`crate::HealthReport::archive_instance_id`].
-    pub archive_instance_id: Option<(Digest, Digest)>,
+    pub archive_id: Option<ArchiveId>,
 }
 
 impl Measurements {
@@ -83,7 +81,6 @@ impl Measurements {
             is_archive_failing: false,
             archive_outage_duration: Duration::ZERO,
             archive_id: None,
-            archive_instance_id: None,
         }
     }
 

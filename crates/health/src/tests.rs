@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use nuvale_consensus::NodeState;
 use nuvale_types::fixtures::build_committee;
-use nuvale_types::{Digest, Epoch, NodeId};
+use nuvale_types::{ArchiveId, Epoch, NodeId};
 use strum::VariantArray;
 
 use crate::CauseKind::{self, *};
@@ -173,7 +173,9 @@ fn a_node_with_an_incomplete_copy_votes_and_is_ready_only_while_a_copy_is_to_spa
 fn nodes_that_share_an_archive_are_one_copy() {
     for (sharing_count, expected_margin) in [(1, 2), (3, 2), (4, 1), (5, 0), (7, 0)] {
         let health = assess_after(|_, view| {
-            edit_reports(view, 0..sharing_count, |report| report.archive_id = Some(Digest::ZERO));
+            edit_reports(view, 0..sharing_count, |report| {
+                report.archive_id = Some(ArchiveId::default())
+            });
         });
         let (summary, cluster) = (health.format_summary(), health.cluster.unwrap());
         assert_eq!(cluster.complete_node_count, 7);
@@ -181,43 +183,6 @@ fn nodes_that_share_an_archive_are_one_copy() {
         assert_eq!(cluster.tolerated_failure_count, expected_margin);
         assert_eq!(summary.contains("Runbook: Shared archive"), expected_margin == 0, "{summary}");
     }
-}
-
-#[test]
-fn only_different_instance_ids_at_one_url_count_as_separate_servers() {
-    // Each pair has a URL and an instance ID. The other nodes report none.
-    let cases: [(&[(u8, u8)], usize); 4] = [
-        (&[(1, 1), (1, 1)], 1),
-        (&[(1, 1), (2, 2), (3, 3)], 1),
-        (&[(1, 1), (1, 2), (1, 3)], 3),
-        (&[(1, 1), (1, 2), (2, 3), (2, 4), (3, 5)], 2),
-    ];
-    for (pairs, expected_count) in cases {
-        let health = assess_after(|_, view| {
-            edit_reports(view, 0..7, |report| report.archive_id = Some(Digest::ZERO));
-            for (node_id, &(url, instance_id)) in (0..).zip(pairs) {
-                let pair = (Digest([url; 32]), Digest([instance_id; 32]));
-                edit_reports(view, [node_id], |report| report.archive_instance_id = Some(pair));
-            }
-        });
-        assert_eq!(health.cluster.unwrap().complete_copy_count, expected_count, "{pairs:?}");
-    }
-}
-
-#[test]
-fn a_report_has_the_archive_id_unless_its_recipient_cannot_decode_that() {
-    let report = HealthReport {
-        archive_id: Some(Digest::ZERO),
-        archive_instance_id: Some((Digest::ZERO, Digest([1; 32]))),
-        unwritten_entry_count: 7,
-        ..Default::default()
-    };
-    let [old_bytes, new_bytes] = ["0.3.0", "0.4.0"].map(|version| {
-        report.encode_for_peer(Some(&HealthReport { version: version.into(), ..report.clone() }))
-    });
-    assert!(nuvale_types::encoding::decode::<HealthReport>(&old_bytes).is_ok());
-    assert_eq!(HealthReport::decode_from_peer(&old_bytes), Some(HealthReport::default()));
-    assert_eq!(HealthReport::decode_from_peer(&new_bytes), Some(report));
 }
 
 #[test]

@@ -70,5 +70,5 @@ fn is_absent_voter_needed(
         && voters.any(|voter| voter.id != node_id && !connected_ids.contains(&voter.id))
         && reports
             .into_iter()
-            .all(|(_, it)| HealthReport::decode_from_peer(&it).is_some_and(lacks_blocks))
+            .all(|(_, it)| nuvale_types::encoding::decode(&it).is_ok_and(lacks_blocks))
 }

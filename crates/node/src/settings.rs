@@ -75,7 +75,8 @@ pub struct ArchiveSettings {
 
 impl ArchiveSettings {
     fn get_options(&self, node_id: NodeId) -> ArchiveOptions {
-        let defaults = ArchiveOptions::new(self.url.clone(), format!("node-{node_id}"));
+        let defaults =
+            ArchiveOptions::new(self.url.clone(), ArchiveOptions::format_node_name(node_id));
         ArchiveOptions {
             max_local_bytes: self.max_local_bytes.unwrap_or(defaults.max_local_bytes),
             max_bytes_per_second: (self.max_bytes_per_second)

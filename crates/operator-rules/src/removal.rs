@@ -1,8 +1,8 @@
 //! J5: a node is removed only while enough of the others hold the whole history.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use nuvale_types::{Configuration, Digest, NodeId, count_independent_copies};
+use nuvale_types::{ArchiveId, Configuration, Digest, NodeId, count_independent_copies};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
@@ -20,10 +20,7 @@ pub struct TooFewCopiesError {
 pub struct HistoryChallenge {
     remaining_ids: Vec<NodeId>,
     min_copy_count: usize,
-    /// With the archive ID.
-    answers: BTreeMap<NodeId, (Digest, Option<Digest>)>,
-    instance_ids: BTreeMap<NodeId, Option<(Digest, Digest)>>,
-    versions: BTreeMap<NodeId, String>,
+    answers: BTreeMap<NodeId, (Digest, Option<ArchiveId>)>,
 }
 
 impl HistoryChallenge {
@@ -37,13 +34,7 @@ impl HistoryChallenge {
         let (remaining_ids, removed_ids): (Vec<_>, Vec<_>) =
             node_ids.partition(|id| next.iter_all_nodes().any(|node| node.id == *id));
         let min_copy_count = min_copy_count.unwrap_or(usize::from(next.max_faulty) + 1);
-        let challenge = Self {
-            remaining_ids,
-            min_copy_count,
-            answers: BTreeMap::new(),
-            instance_ids: BTreeMap::new(),
-            versions: BTreeMap::new(),
-        };
+        let challenge = Self { remaining_ids, min_copy_count, answers: BTreeMap::new() };
         (!removed_ids.is_empty()).then_some(challenge)
     }
 
@@ -52,22 +43,16 @@ impl HistoryChallenge {
         &self.remaining_ids
     }
 
-    /// Releases may give one archive different IDs, so only the archives of one version count. The nodes
-    /// that `versions` lacks count as one further version.
-    pub fn with_versions(self, versions: BTreeMap<NodeId, String>) -> Self {
-        Self { versions, ..self }
-    }
-
     /// `archive_id` is `None` if all data is on the node's own disk.
-    pub fn record_answer(&mut self, node_id: NodeId, digest: Digest, archive_id: Option<Digest>) {
+    pub fn record_answer(
+        &mut self,
+        node_id: NodeId,
+        digest: Digest,
+        archive_id: Option<ArchiveId>,
+    ) {
         if self.remaining_ids.contains(&node_id) {
             self.answers.insert(node_id, (digest, archive_id));
         }
-    }
-
-    /// `instance_id` has the digests of the node's S3 URL and of the random object at it.
-    pub fn record_instance_id(&mut self, node_id: NodeId, instance_id: Option<(Digest, Digest)>) {
-        self.instance_ids.insert(node_id, instance_id);
     }
 
     pub fn remove_answer(&mut self, node_id: NodeId) {
@@ -77,13 +62,8 @@ impl HistoryChallenge {
     /// Succeeds once enough distinct storages have given one answer.
     pub fn check_copies(&self) -> Result<(), TooFewCopiesError> {
         let mut storages = BTreeMap::<_, Vec<_>>::new();
-        for version in BTreeSet::from_iter(self.answers.keys().map(|id| self.versions.get(id))) {
-            for (node_id, (digest, archive_id)) in &self.answers {
-                if archive_id.is_none() || self.versions.get(node_id) == version {
-                    let instance_id = self.instance_ids.get(node_id).copied().flatten();
-                    storages.entry((digest, version)).or_default().push((*archive_id, instance_id));
-                }
-            }
+        for (digest, archive_id) in self.answers.values() {
+            storages.entry(digest).or_default().push(*archive_id);
         }
         let actual = storages.into_values().map(count_independent_copies).max().unwrap_or(0);
         let node_ids = self.answers.keys().map(|node_id| node_id.0).collect();

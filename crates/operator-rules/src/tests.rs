@@ -113,7 +113,9 @@ fn only_equal_answers_of_remaining_nodes_count_and_a_shared_archive_counts_once(
     let (current, next) = build_replacement();
     assert!(HistoryChallenge::new(&next, &next, None).is_none());
     let mut challenge = HistoryChallenge::new(current.configuration(), &next, None).unwrap();
-    let [answer, wrong_answer, archive_id] = [1, 2, 3].map(|byte| Digest([byte; 32]));
+    let [answer, wrong_answer, instance_id] = [1, 2, 3].map(|byte| Digest([byte; 32]));
+    let archive_id =
+        nuvale_types::ArchiveId { instance_id: Some(instance_id), bucket_and_url: None };
     for (node_id, digest, archive_id) in [
         (0, answer, None),
         (1, wrong_answer, None),
@@ -125,38 +127,5 @@ fn only_equal_answers_of_remaining_nodes_count_and_a_shared_archive_counts_once(
     }
     assert_eq!(challenge.check_copies().unwrap_err().actual, 2);
     challenge.record_answer(NodeId(2), answer, None);
-    assert_eq!(challenge.check_copies(), Ok(()));
-}
-
-#[test]
-fn separate_servers_with_equal_names_are_separate_copies() {
-    let (current, next) = build_replacement();
-    let check_copies = |pairs: [(u8, u8); 3]| {
-        let mut challenge = HistoryChallenge::new(current.configuration(), &next, None).unwrap();
-        for (node_id, (url, instance_id)) in (0..).map(NodeId).zip(pairs) {
-            challenge.record_answer(node_id, Digest::ZERO, Some(Digest::ZERO));
-            challenge
-                .record_instance_id(node_id, Some((Digest([url; 32]), Digest([instance_id; 32]))));
-        }
-        challenge.check_copies().map_err(|error| error.actual)
-    };
-    assert_eq!(check_copies([(0, 1), (0, 2), (0, 3)]), Ok(()));
-    assert_eq!(check_copies([(0, 1), (0, 1), (0, 3)]), Err(2));
-    // Different URLs may be prefixes of one bucket.
-    assert_eq!(check_copies([(1, 1), (2, 2), (3, 3)]), Err(1));
-}
-
-#[test]
-fn archive_ids_of_different_versions_do_not_add_up() {
-    let (current, next) = build_replacement();
-    let versions = [(0, "0.3.0"), (1, "0.3.0"), (2, "0.4.0"), (7, "0.4.0")];
-    let mut challenge = (HistoryChallenge::new(current.configuration(), &next, None).unwrap())
-        .with_versions(versions.map(|(id, version)| (NodeId(id), version.into())).into());
-    for (node_id, archive_id) in [(0, None), (1, Some(Digest([1; 32]))), (2, Some(Digest([2; 32])))]
-    {
-        challenge.record_answer(NodeId(node_id), Digest::ZERO, archive_id);
-    }
-    assert_eq!(challenge.check_copies().unwrap_err().actual, 2);
-    challenge.record_answer(NodeId(7), Digest::ZERO, Some(Digest([3; 32])));
     assert_eq!(challenge.check_copies(), Ok(()));
 }

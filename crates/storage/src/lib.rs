@@ -38,7 +38,7 @@ use std::sync::Arc;
 use nuvale_execution::Recovered;
 use nuvale_types::Committee;
 
-pub use archive::{ArchiveError, ArchiveFault, ArchiveOptions, ArchiveStatus};
+pub use archive::{ArchiveError, ArchiveFault, ArchiveOptions, ArchiveStatus, initialize_archive};
 pub use attachments::{get_dirty_marker_file, read_unlogged_blocks};
 pub use disk::PageIo;
 pub use error::StorageError;

@@ -49,7 +49,7 @@ pub use configuration::{
     ClientIdentity, ClientRole, CommitRule, Configuration, ConfigurationError, Limits,
     NodeIdentity, validate_address,
 };
-pub use copy_count::count_independent_copies;
+pub use copy_count::{ArchiveId, count_independent_copies};
 pub use cutoff::{Cutoff, CutoffProof};
 pub use digest::{Digest, Domain, LedgerId};
 pub use epoch::{

@@ -9,9 +9,7 @@ from support import wait_until
 def test_an_archiving_node_catches_up_on_more_than_its_disk_holds(stopped_cluster):
     cluster, archive_directory = stopped_cluster, stopped_cluster.directory / "archive"
     mount_disk(cluster, "data", "-t", "tmpfs", "-o", "size=30m", "tmpfs")
-    archive_directory.mkdir()
-    # An empty directory counts as an unmounted archive.
-    (archive_directory / "marker").touch()
+    cluster.initialize_archive(archive_directory, 0)
     (cluster.directory / "nodes/0/node.toml").write_text(
         "[storage]\nsegment_bytes = 1048576\n"
         f'[archive]\nurl = "{archive_directory.as_uri()}"\nmax_local_bytes = 10_000_000\n'

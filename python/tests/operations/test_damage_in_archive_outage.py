@@ -1,5 +1,7 @@
 """An archive's outage must not hide the damage that its node knows of."""
 
+import shutil
+
 from support import LocalCluster, wait_until
 
 
@@ -7,6 +9,7 @@ def test_a_damaged_archive_is_no_complete_copy_during_an_outage(
     stopped_cluster: LocalCluster,
 ) -> None:
     cluster, archive = stopped_cluster, stopped_cluster.directory / "archive"
+    cluster.initialize_archive(archive, 3)
     (cluster.directory / "nodes/3/node.toml").write_text(
         "[storage]\nsegment_bytes = 65536\n"
         f'[archive]\nurl = "{archive.as_uri()}"\nmax_local_bytes = 1\n'
@@ -23,11 +26,10 @@ def test_a_damaged_archive_is_no_complete_copy_during_an_outage(
         return cluster.get_metrics(3)["nuvale_archive_errors_total", "foreign"]
 
     def delete_objects():
-        for path in list(archive.rglob("*")):
-            if path.is_file() and path.name not in ("ledger-id", "instance-id"):
-                path.unlink(missing_ok=True)
+        for path in list(archive.glob("*/*/")):
+            shutil.rmtree(path, ignore_errors=True)
 
-    # With its marker, the archive is damaged. Without its newest segments, it is also unreachable.
+    # With its owner object, the archive is damaged. Without its segments, it is also unreachable.
     # The deletion repeats, because an upload in progress can add a segment after it.
     wait_until(lambda: delete_objects() or count_errors(), "the archive is unreachable")
     wait_until(lambda: cluster.get_metrics(3)["nuvale_archive_damaged_files",], "damage is found")

@@ -29,6 +29,8 @@ def count_found_damage(cluster):
 def test_verification_finds_damage_below_the_page_cache(stopped_cluster, name):
     cluster = stopped_cluster
     image, path = mount_image(cluster, name, "mkfs.ext4", "-b", 4096)
+    if name == "archive":
+        cluster.initialize_archive(path, 0)
     archive = f'[archive]\nurl = "file://{path}"\nmax_local_bytes = 100_000_000'
     (cluster.directory / "nodes/0/node.toml").write_text(
         "[storage]\nsegment_bytes = 65536\nscrub_bytes_per_second = 0\n"

@@ -253,6 +253,7 @@ def test_segments_that_no_node_has(
 ) -> None:
     cluster, pattern = stopped_cluster, "log/000000000[1-4].segment"
     for path in cluster.directory.glob("nodes/*/node.toml"):
+        cluster.initialize_archive(path.parent / "archive", path.parent.name)
         archive = f'archive = {{url = "file://{path.parent}/archive", max_local_bytes = 1}}\n'
         path.write_text(has_archive * archive + SMALL_SEGMENTS + "scrub_pause_ms = 200")
     cluster.start_all_nodes()

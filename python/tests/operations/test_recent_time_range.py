@@ -21,9 +21,7 @@ def test_a_member_lists_a_local_time_range_in_an_archive_outage(stopped_cluster,
         return not any(cluster.directory.glob("nodes/*/data/log/0000000000.segment"))
 
     for node_id in cluster.node_ids:
-        (archive / str(node_id)).mkdir(parents=True)
-        # An empty directory counts as an unmounted archive.
-        (archive / str(node_id) / "marker").touch()
+        cluster.initialize_archive(archive / str(node_id), node_id)
         (cluster.directory / f"nodes/{node_id}/node.toml").write_text(
             "[storage]\nsegment_bytes = 262144\n[archive]\nmax_local_bytes = 3000000\n"
             f'url = "{(archive / str(node_id)).as_uri()}"\n'

@@ -12,6 +12,7 @@ def test_peers_retain_the_blocks_that_a_voter_has_only_in_memory(
     stopped_cluster: LocalCluster,
 ) -> None:
     cluster, archive = stopped_cluster, stopped_cluster.directory / "archive"
+    cluster.initialize_archive(archive, *cluster.node_ids)
     for node_id in cluster.node_ids:
         (cluster.directory / f"nodes/{node_id}/node.toml").write_text(
             "[storage]\nsegment_bytes = 65536\n"

@@ -42,7 +42,7 @@ def test_a_check_fails_without_a_status_or_with_a_node_down(cluster, heading):
 
 def test_a_shared_archive_permits_a_restart_but_no_wipe(stopped_cluster, tmp_path_factory):
     cluster, archive_directory = stopped_cluster, tmp_path_factory.mktemp("archive")
-    (archive_directory / "no-mount-point").touch()
+    cluster.initialize_archive(archive_directory, *cluster.node_ids)
     for node_id in cluster.node_ids:
         with (cluster.directory / f"nodes/{node_id}/node.toml").open("a") as settings:
             settings.write("[storage]\nsegment_bytes = 65536\n")

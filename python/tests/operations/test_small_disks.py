@@ -20,9 +20,7 @@ def mount_data_disk(cluster, size_mib):
 
 def configure_archive(cluster):
     archive_directory = cluster.directory / "archive"
-    archive_directory.mkdir()
-    # An empty directory counts as an unmounted archive.
-    (archive_directory / "marker").touch()
+    cluster.initialize_archive(archive_directory, 0)
     (cluster.directory / "nodes/0/node.toml").write_text(
         "[storage]\nsegment_bytes = 1048576\n"
         f'[archive]\nurl = "{archive_directory.as_uri()}"\nmax_local_bytes = 10_000_000\n'

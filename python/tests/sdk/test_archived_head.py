@@ -8,7 +8,7 @@ from support import BINARY, run_command, wait_until
 
 def test_a_pinned_append_applies_the_current_limit(stopped_cluster, tmp_path):
     cluster, archive, input_file = stopped_cluster, tmp_path / "archive", tmp_path / "input"
-    (archive / "lost+found").mkdir(parents=True)
+    cluster.initialize_archive(archive, 0)
     (cluster.directory / "nodes/0/node.toml").write_text(
         "[storage]\nsegment_bytes = 262144\n[archive]\nmax_local_bytes = 3000000\n"
         f'url = "{archive.as_uri()}"\n'

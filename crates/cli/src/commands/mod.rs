@@ -1,6 +1,7 @@
 //! One module per subcommand, each with its `Arguments` and its `run` function.
 
 mod append;
+mod archive;
 mod audit;
 mod bench;
 mod certificates;
@@ -56,6 +57,7 @@ pub enum Command {
     Genesis(genesis::Arguments),
     Configuration(configuration::Arguments),
     Recovery(recovery::Arguments),
+    Archive(archive::Arguments),
     Fault(fault::Arguments),
 }
 
@@ -87,6 +89,7 @@ impl Command {
             Self::Genesis(arguments) => genesis::run(&arguments),
             Self::Configuration(arguments) => configuration::run(arguments),
             Self::Recovery(arguments) => recovery::run(arguments),
+            Self::Archive(arguments) => archive::run(arguments),
             Self::Fault(arguments) => block_on(fault::run(arguments)),
         };
         outcome.map_err(classify_resource_limit)

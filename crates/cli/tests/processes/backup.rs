@@ -134,6 +134,10 @@ fn copy_fixture() -> TempDir {
 /// Opens the data directory as its node does, and reads every entry. It then audits the files.
 async fn assert_fixture_is_complete(root: &Path, archive: Option<ArchiveOptions>) {
     let genesis = Committee::clone(read_epochs(root.join("cluster.toml")).unwrap().current());
+    // Release 0.2.0 wrote no marker, so its archive needs this step.
+    if let Some(options) = &archive {
+        nuvale_storage::initialize_archive(genesis.ledger_id(), options).unwrap();
+    }
     let (path, options) = (root.join("data"), StorageOptions { archive, ..Default::default() });
     let read_entries = move || {
         let storage = nuvale_storage::open(&path, genesis, options, drop).unwrap();

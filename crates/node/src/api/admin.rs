@@ -201,15 +201,12 @@ pub async fn challenge_history(
         };
         Ok(proto::ChallengeHistoryResponse {
             digest: encode_hashes(&[digest]),
-            archive_id: encode_hashes(reader.ledger().find_archive_id()?.as_slice()),
-            archive_instance_id: encode_hashes(
-                reader
-                    .ledger()
-                    .read_archive_instance_id()
-                    .map(<[_; 2]>::from)
-                    .as_slice()
-                    .as_flattened(),
-            ),
+            archive_id: reader
+                .ledger()
+                .find_archive_id()?
+                .map(|id| encode(&id))
+                .unwrap_or_default()
+                .into(),
             verified_bytes: progress.map(|progress| progress.verified_bytes),
             is_copy_verified: progress.is_some_and(|progress| progress.is_finished),
             lost_entry_count: (reader.ledger().find_history_status())

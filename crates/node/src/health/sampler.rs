@@ -13,6 +13,7 @@ use nuvale_health::{
 };
 use nuvale_storage::Ledger;
 use nuvale_types::NodeId;
+use nuvale_types::encoding::{decode, encode};
 use prometheus_client::metrics::gauge::Gauge;
 
 use super::probe::{DiskState, Probe};
@@ -78,9 +79,7 @@ impl Sampler {
             committee: &committee,
             connected_ids: peers.list_connected().into_iter().chain([node_id]).collect(),
             reports: encoded_reports
-                .filter_map(|(peer_id, encoded)| {
-                    Some((peer_id, HealthReport::decode_from_peer(&encoded)?))
-                })
+                .filter_map(|(peer_id, encoded)| Some((peer_id, decode(&encoded).ok()?)))
                 .collect(),
             broken_enclave_ids: (sources.evidence.summarize_evidence(&sources.ledger.get_epochs()))
                 .into_iter()
@@ -163,7 +162,6 @@ impl Sampler {
             archive_outage_duration: (storage.archive.and_then(|it| it.unreachable_since))
                 .map_or(Duration::ZERO, |start| start.elapsed()),
             archive_id: storage.archive.and_then(|archive| archive.archive_id),
-            archive_instance_id: storage.archive.and_then(|archive| archive.instance_id),
         }
     }
 
@@ -214,7 +212,7 @@ impl Sampler {
             self.recipient_ids.clear();
         }
         for &peer_id in view.connected_ids.difference(&self.recipient_ids) {
-            let frame = Frame::Health(report.encode_for_peer(view.reports.get(&peer_id)).into());
+            let frame = Frame::Health(encode(report).into());
             peers.send_frame(peer_id, Channel::Control, frame);
         }
         self.recipient_ids.clone_from(&view.connected_ids);

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use crossbeam_channel::Receiver;
+use crossbeam_channel::{Receiver, RecvTimeoutError};
 use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
@@ -361,6 +361,14 @@ impl<T> PendingRequest<T> {
     /// Unlike `Runtime::block_on`, this may be called on a thread of another runtime.
     pub fn wait_for_result(self) -> Result<T, ArchiveError> {
         self.result.recv().expect("a request to the archive has panicked")
+    }
+
+    /// Returns `None` if the request still runs after `timeout`.
+    pub fn poll_result(&self, timeout: Duration) -> Option<Result<T, ArchiveError>> {
+        match self.result.recv_timeout(timeout) {
+            Err(RecvTimeoutError::Timeout) => None,
+            result => Some(result.expect("a request to the archive has panicked")),
+        }
     }
 }
 

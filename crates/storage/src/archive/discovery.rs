@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::bucket::Bucket;
-use super::identity::LEDGER_ID_OBJECT;
-use super::instance_id::INSTANCE_ID_OBJECT;
+use super::owner::is_ownership_object;
 use super::{
     Archive, ArchiveError, ArchiveFault, Branch, COMMAND_RETRY_DURATION, COMMAND_TIMEOUT, FileSet,
     Manifest,
@@ -29,7 +28,7 @@ impl Archive {
         if copy_names.iter().any(|name| name == LOG_DIRECTORY) {
             copy_names = vec![String::new()];
         }
-        copy_names.retain(|name| name != LEDGER_ID_OBJECT && name != INSTANCE_ID_OBJECT);
+        copy_names.retain(|name| !is_ownership_object(name));
         copy_names.sort();
         let mut copies = Vec::new();
         for copy_name in copy_names {
@@ -42,7 +41,7 @@ impl Archive {
                 branches => branches?,
             };
             for files in branches {
-                copies.push(Arc::new(Self::new(bucket.clone(), copy_name.clone(), files, None)));
+                copies.push(Arc::new(Self::new(bucket.clone(), copy_name.clone(), files)));
             }
         }
         if copies.is_empty() {
@@ -85,7 +84,7 @@ impl Archive {
     /// The same copy without its segments from `segment_end` on.
     pub fn truncate_segments(&self, segment_end: u32) -> Arc<Self> {
         let files = self.get_files().filter_files(|file| *file < FileId::Segment(segment_end));
-        Arc::new(Self::new(self.bucket.clone(), self.copy_name.clone(), files, None))
+        Arc::new(Self::new(self.bucket.clone(), self.copy_name.clone(), files))
     }
 
     /// If `url` is the prefix of one part of a node's log, the prefixes of all its parts. Otherwise `url`.
@@ -116,7 +115,7 @@ fn split_prefix_url(url: &str) -> Option<(&str, &str)> {
 }
 
 /// The name of the node that has written the prefix `copy_name`, which ends with a random `u64`.
-pub(super) fn parse_node_name(copy_name: &str) -> Option<&str> {
+fn parse_node_name(copy_name: &str) -> Option<&str> {
     let (_, copy_id) = copy_name.rsplit_once('-')?;
     let is_copy_id = copy_id.len() == 16 && u64::from_str_radix(copy_id, 16).is_ok();
     is_copy_id.then(|| LogPart::split_copy_name(copy_name).0)

@@ -1,11 +1,11 @@
 //! Finds missing objects by listing the log's prefix, long before the scrubber would read them.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use futures::TryStreamExt;
 
-use super::write::STOP_POLL_INTERVAL;
-use super::{Archive, ArchiveError};
+use super::{Archive, ArchiveError, Branch, FileSet, PendingRequest};
 use crate::file_id::{FileId, get_file_pages};
 use crate::index::TableId;
 
@@ -42,45 +42,46 @@ impl ObjectBitmap {
 }
 
 impl Archive {
-    /// Queues each file of which an object is missing. It blocks, outside any async task.
-    pub fn queue_missing_files(&self, is_stopped: impl Fn() -> bool) -> Result<(), ArchiveError> {
-        let (files, mut listed) = (self.get_files(), ObjectBitmap::default());
-        let (bucket, store) = (&self.bucket, self.bucket.get_store()?);
-        let search = async {
-            let mut objects = store.list(Some(&bucket.get_path(&self.copy_name)));
-            while let Some(object) = bucket.run_request(&self.copy_name, objects.try_next()).await?
+    /// Queues each file of which an object is missing. The result has those that a complete copy needs.
+    pub fn start_listing(self: &Arc<Self>) -> PendingRequest<FileSet> {
+        let archive = self.clone();
+        self.bucket.spawn_request(async move { archive.queue_missing_files().await })
+    }
+
+    async fn queue_missing_files(&self) -> Result<FileSet, ArchiveError> {
+        let files = self.get_files();
+        let listed = self.list_objects(&files).await?;
+        let unlisted = files.filter_files(|file| !listed.has_both_objects(*file));
+        let (mut missing, mut result) = (FileSet::default(), Ok(()));
+        for file in unlisted.iter_files() {
+            // A listing may lag, and every object of an unmounted directory is missing.
+            let Err(error) = self.fetch_chunks(file, 0..1).await else { continue };
+            self.check_owner_or_segment().await?;
+            self.report_read_error(file, 0, &error);
+            match file {
+                FileId::Snapshot(_) => {}
+                _ if error.fault.is_damage() => missing.insert(file, Branch::ROOT),
+                _ => result = Err(error),
+            }
+        }
+        result.map(|()| missing)
+    }
+
+    async fn list_objects(&self, files: &FileSet) -> Result<ObjectBitmap, ArchiveError> {
+        let (bucket, mut listed) = (&self.bucket, ObjectBitmap::default());
+        let mut objects = bucket.get_store()?.list(Some(&bucket.get_path(&self.copy_name)));
+        while let Some(object) = bucket.run_request(&self.copy_name, objects.try_next()).await? {
+            let path = object.location.as_ref();
+            let (is_tags, mut names) =
+                (path.ends_with(".tags"), path.trim_end_matches(".tags").rsplit('/'));
+            if let Some((name, directory)) = names.next().zip(names.next())
+                && let Some(file) = FileId::parse(directory, name)
+                && let Some(branch) = files.find_branch(file)
+                && path.ends_with(&self.get_object_names(file, branch)[usize::from(is_tags)])
             {
-                let path = object.location.as_ref();
-                let (is_tags, mut names) =
-                    (path.ends_with(".tags"), path.trim_end_matches(".tags").rsplit('/'));
-                if let Some((name, directory)) = names.next().zip(names.next())
-                    && let Some(file) = FileId::parse(directory, name)
-                    && let Some(branch) = files.find_branch(file)
-                    && path.ends_with(&self.get_object_names(file, branch)[usize::from(is_tags)])
-                {
-                    listed.insert_object(file, is_tags);
-                }
+                listed.insert_object(file, is_tags);
             }
-            let unlisted = files.iter_files().filter(|file| !listed.has_both_objects(*file));
-            for file in unlisted {
-                // A listing may lag, and every object of an unmounted directory is missing.
-                if let Err(error) = self.fetch_chunks(file, 0..1).await {
-                    self.check_marker_or_segment().await?;
-                    self.report_read_error(file, 0, &error);
-                }
-            }
-            Ok(())
-        };
-        let wait_for_stop = async {
-            while !is_stopped() {
-                tokio::time::sleep(STOP_POLL_INTERVAL).await;
-            }
-        };
-        bucket.get_runtime()?.block_on(async {
-            tokio::select! {
-                result = search => result,
-                () = wait_for_stop => Ok(()),
-            }
-        })
+        }
+        Ok(listed)
     }
 }

@@ -48,7 +48,7 @@ fn get_numbers(file: FileId) -> (Series, Range<u64>) {
 
 fn iter_range(
     (series, range, _): (Series, Range<u64>, Branch),
-) -> Box<dyn Iterator<Item = FileId>> {
+) -> Box<dyn Iterator<Item = FileId> + Send> {
     match series {
         Series::Segments => Box::new(range.map(|index| FileId::Segment(index as u32))),
         Series::Snapshots => Box::new(range.map(|index| FileId::Snapshot(index as u32))),
@@ -66,6 +66,10 @@ impl FileSet {
             Vec::from_iter(numbers.map(|(series, last)| (series, 0..last.end, Branch::ROOT)));
         ranges.sort_by_key(|(series, ..)| *series);
         Self { ranges }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ranges.is_empty()
     }
 
     pub fn contains(&self, file: FileId) -> bool {

@@ -10,18 +10,15 @@ mod damage_list;
 mod discovery;
 mod error;
 mod failing_object;
-mod identity;
-mod instance_id;
 mod inventory;
 mod manifest;
-mod mount_point;
-mod newest_segments;
 mod object_upload;
+mod owner;
+mod reachability;
 mod read;
 mod s3;
 mod saved_status;
 mod sequential;
-mod store_id;
 mod tags;
 mod truncation;
 mod write;
@@ -30,30 +27,33 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use nuvale_types::Digest;
+use nuvale_types::{ArchiveId, NodeId};
 use object_store::{MultipartId, ObjectStore};
 use parking_lot::{Mutex, RwLock};
 
 pub(crate) use branch::Branch;
 use bucket::Bucket;
+pub(crate) use bucket::PendingRequest;
 use correction::ByteCorrection;
 use damage_list::StoredDamageList;
 pub use error::{ArchiveError, ArchiveFault};
 use failing_object::ThrottledPart;
-use instance_id::InstanceIdTracker;
 use manifest::ManifestFiles;
 pub(crate) use manifest::{FileSet, Manifest};
+use owner::Owner;
+pub use owner::initialize_archive;
 use read::{ChunkCache, ReadGate};
 use saved_status::SavedStatus;
 pub(crate) use sequential::SequentialReader;
 pub(crate) use tags::CHUNK_BYTES;
 use tags::TagKey;
-pub(crate) use write::ArchiveWriter;
+pub(crate) use write::{ArchiveWriter, STOP_POLL_INTERVAL};
 
 use crate::file_id::FileId;
+use crate::layout::LogPart;
 
 /// Of a request by a command, which has no other node to try.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
@@ -86,6 +86,10 @@ pub struct ArchiveOptions {
 }
 
 impl ArchiveOptions {
+    pub fn format_node_name(node_id: NodeId) -> String {
+        format!("node-{node_id}")
+    }
+
     pub fn new(url: String, node_name: String) -> Self {
         Self {
             url,
@@ -113,13 +117,8 @@ pub struct ArchiveStatus {
     pub unreachable_since: Option<Instant>,
     /// Found during the current round. [`Archive::get_status`] reports it as `unreachable_since`.
     pub(crate) round_outage_start: Option<Instant>,
-    /// A recent result of [`crate::Ledger::find_archive_id`].
-    pub archive_id: Option<Digest>,
-    /// The digests of an S3 URL and of the random object at it. Nodes for which only the second
-    /// differs use separate servers or directories, even if their `archive_id` is equal. For a
-    /// directory, the first is zero.
-    pub instance_id: Option<(Digest, Digest)>,
-    instance_id_expiry: Option<Instant>,
+    /// From the last successful check of the owner. `None` if no segment is archived.
+    pub archive_id: Option<ArchiveId>,
     pub archived_bytes: u64,
     /// Of the segments and table files in the data directory.
     pub local_bytes: u64,
@@ -149,7 +148,6 @@ impl ArchiveStatus {
         self.is_failing |= history.is_failing;
         self.unreachable_since = self.unreachable_since.or(history.unreachable_since);
         self.archive_id = self.archive_id.or(history.archive_id);
-        self.instance_id = self.instance_id.or(history.instance_id);
         self.archived_bytes += history.archived_bytes;
         self.local_bytes += history.local_bytes;
         self.max_local_bytes += history.max_local_bytes;
@@ -175,6 +173,8 @@ pub(crate) struct Archive {
     copy_name: String,
     /// Absent for an auditor, who verifies the ledger's own hashes and signatures.
     tag_key: Option<TagKey>,
+    /// Absent for an auditor too.
+    owner: Option<Owner>,
     files: RwLock<Arc<FileSet>>,
     chunk_cache: ChunkCache,
     read_gate: ReadGate,
@@ -190,7 +190,9 @@ pub(crate) struct Archive {
     pub damaged_files: Mutex<BTreeMap<FileId, u64>>,
     corrections: Mutex<BTreeMap<FileId, ByteCorrection>>,
     throttled_files: Mutex<BTreeMap<FileId, ThrottledPart>>,
-    instance_id_tracker: Mutex<InstanceIdTracker>,
+    owner_check_time: Mutex<Instant>,
+    /// Without timeouts. After a failed check, the URL may lead to other storage.
+    failed_owner_check_count: AtomicU64,
     /// Held while they are written.
     manifest_files: Mutex<Option<ManifestFiles>>,
     stored_damage_list: Mutex<Option<StoredDamageList>>,
@@ -201,11 +203,12 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
-    fn new(bucket: Arc<Bucket>, copy_name: String, files: FileSet, key: Option<TagKey>) -> Self {
+    fn new(bucket: Arc<Bucket>, copy_name: String, files: FileSet) -> Self {
         Self {
             bucket,
             copy_name,
-            tag_key: key,
+            tag_key: None,
+            owner: None,
             files: RwLock::new(Arc::new(files)),
             chunk_cache: read::build_chunk_cache(),
             read_gate: ReadGate::default(),
@@ -216,7 +219,8 @@ impl Archive {
             damaged_files: Mutex::default(),
             corrections: Mutex::default(),
             throttled_files: Mutex::default(),
-            instance_id_tracker: Mutex::default(),
+            owner_check_time: Mutex::new(Instant::now()),
+            failed_owner_check_count: AtomicU64::default(),
             manifest_files: Mutex::default(),
             stored_damage_list: Mutex::default(),
             saved_status: Mutex::default(),
@@ -225,8 +229,12 @@ impl Archive {
     }
 
     fn from_manifest(bucket: Arc<Bucket>, manifest: &Manifest) -> Arc<Self> {
-        let key = Some(TagKey::new(&manifest.tag_secret));
-        Arc::new(Self::new(bucket, manifest.copy_name.clone(), manifest.files.clone(), key))
+        let node_name = LogPart::split_copy_name(&manifest.copy_name).0.into();
+        Arc::new(Self {
+            tag_key: Some(TagKey::new(&manifest.tag_secret)),
+            owner: Some(Owner { ledger_id: manifest.ledger_id, node_name }),
+            ..Self::new(bucket, manifest.copy_name.clone(), manifest.files.clone())
+        })
     }
 
     /// The archive of a data directory, for a command that only reads.
@@ -248,6 +256,14 @@ impl Archive {
         self.files.read().clone()
     }
 
+    pub fn has_segments(&self) -> bool {
+        self.files.read().get_segment_end() > 0
+    }
+
+    pub fn get_failed_owner_check_count(&self) -> u64 {
+        self.failed_owner_check_count.load(Ordering::Relaxed)
+    }
+
     pub fn set_files(&self, files: FileSet) {
         *self.files.write() = Arc::new(files);
     }
@@ -255,12 +271,11 @@ impl Archive {
     pub fn get_status(&self) -> ArchiveStatus {
         let damaged_file_count = self.damaged_files.lock().len() as u64;
         let status = *self.status.lock();
-        let is_current = status.instance_id_expiry.is_none_or(|expiry| Instant::now() < expiry);
-        let instance_id = status.instance_id.filter(|_| is_current);
+        let archive_id = self.has_segments().then(|| status.archive_id.unwrap_or_default());
         let unreachable_since = status.unreachable_since.or(status.round_outage_start);
         let is_failing =
             status.is_failing || status.is_retrying_write || status.round_outage_start.is_some();
-        ArchiveStatus { is_failing, damaged_file_count, instance_id, unreachable_since, ..status }
+        ArchiveStatus { is_failing, damaged_file_count, archive_id, unreachable_since, ..status }
     }
 
     /// The names of the objects with the bytes and with the tags of `file`.

@@ -275,7 +275,7 @@ mod tests {
         let variables = ["AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
         let store = s3::build_s3_store("s3://b", variables.map(|it| (it.into(), endpoint.clone())));
         let (store, bucket) = (store.unwrap(), Bucket::new("s3://b", TIMEOUT, None).unwrap());
-        let archive = Archive::new(bucket.clone(), String::new(), FileSet::default(), None);
+        let archive = Archive::new(bucket.clone(), String::new(), FileSet::default());
         let payload =
             PutPayload::from_iter((0..CHUNK_COUNT).map(|_| Bytes::from(vec![0; CHUNK_BYTES])));
         let path = bucket.get_path("object");

@@ -116,7 +116,7 @@ impl Archive {
                     match archive.find_empty_prefix_error().await {
                         Ok(None) => {}
                         // A failed listing must not keep a running node from restoring the object. Its
-                        // archiver checks the marker first.
+                        // archiver checks the owner first.
                         Err(_) if max_duration.is_zero() => {}
                         Ok(Some(error)) | Err(error) => return Err(error),
                     }

@@ -1,13 +1,14 @@
 //! Keeps the archive's ID and the start of its outage across restarts, so that a restart during an outage
 //! does not raise the number of complete copies.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use crossbeam_channel::TryRecvError;
-use nuvale_types::Digest;
+use nuvale_types::encoding::decode;
+use nuvale_types::{ArchiveId, Digest};
 
 use super::{Archive, ArchiveFault, ArchiveWriter, Manifest};
 use crate::envelope::FileKind;
@@ -15,12 +16,30 @@ use crate::layout::LogPart;
 use crate::{StorageError, file};
 
 const FILE_NAME: &str = "archive.status";
-const STATUS_FILE_KIND: FileKind = FileKind::new(b"NUVALAST", 1);
+const STATUS_FILE_KIND: FileKind = FileKind::new(b"NUVALAST", 2);
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct SavedStatus {
-    archive_id: Option<Digest>,
+    pub archive_id: Option<ArchiveId>,
     outage_start_unix_s: Option<u64>,
+}
+
+impl SavedStatus {
+    /// A missing or damaged file gives the default.
+    pub fn read(data_directory: &Path, part: LogPart) -> Result<Self, StorageError> {
+        let path = part.get_path(data_directory, FILE_NAME);
+        let bytes = file::find_envelope_file(&path)?.unwrap_or_default();
+        Ok(match STATUS_FILE_KIND.decode_any_version(&bytes, &path)? {
+            None => Self::default(),
+            // The ID of version 1 is not comparable with an instance ID.
+            Some((1, content)) => {
+                let (_, outage_start_unix_s): (Option<Digest>, _) =
+                    decode(content).unwrap_or_default();
+                Self { archive_id: None, outage_start_unix_s }
+            }
+            Some((_, content)) => decode(content).unwrap_or_default(),
+        })
+    }
 }
 
 fn read_unix_time_s() -> u64 {
@@ -42,12 +61,11 @@ impl ArchiveWriter {
 
     /// Identifies the archive, checks that it serves this log's segments, and saves the result.
     pub fn update_outage_status(&mut self) -> Result<(), StorageError> {
-        if self.manifest().files.get_segment_end() == 0 {
+        if !self.archive.has_segments() {
             return Ok(());
         }
-        // The ID comes first, because a bucket's needs no request and must be known during an outage too.
         let start = Instant::now();
-        let result = match self.refresh_archive_id() {
+        let result = match self.run_request(self.archive.fetch_archive_id()) {
             Err(error) if error.fault == ArchiveFault::Slow => Err(error),
             id_result => {
                 if let Err(error) = id_result {
@@ -71,28 +89,20 @@ impl ArchiveWriter {
     }
 
     pub fn load_saved_status(&self) -> Result<(), StorageError> {
-        self.load_instance_id()?;
-        let path = self.get_status_path();
-        if self.manifest().files.get_segment_end() == 0 {
-            *self.archive.saved_status.lock() = Some((path, SavedStatus::default()));
-            return Ok(());
-        }
-        let bytes = file::find_envelope_file(&path)?.unwrap_or_default();
-        let saved: SavedStatus = STATUS_FILE_KIND.decode(&bytes, &path)?.unwrap_or_default();
+        let (_, part) = LogPart::split_copy_name(&self.archive.copy_name);
+        let saved = match self.archive.has_segments() {
+            true => SavedStatus::read(&self.data_directory, part)?,
+            false => SavedStatus::default(),
+        };
+        let path = part.get_path(&self.data_directory, FILE_NAME);
         *self.archive.saved_status.lock() = Some((path, saved));
         let mut status = self.archive.status.lock();
-        // Unidentified archives may all be one, so they share an ID.
-        status.archive_id = saved.archive_id.or(Some(Digest::ZERO));
+        status.archive_id = saved.archive_id;
         status.unreachable_since = saved.outage_start_unix_s.and_then(|start_s| {
             Instant::now()
                 .checked_sub(Duration::from_secs(read_unix_time_s().saturating_sub(start_s)))
         });
         Ok(())
-    }
-
-    fn get_status_path(&self) -> PathBuf {
-        let (_, part) = LogPart::split_copy_name(&self.archive.copy_name);
-        part.get_path(&self.data_directory, FILE_NAME)
     }
 }
 
@@ -110,6 +120,6 @@ impl Archive {
             file::write_atomically(path, &STATUS_FILE_KIND.encode(&current))?;
             *saved = current;
         }
-        self.save_instance_id()
+        Ok(())
     }
 }

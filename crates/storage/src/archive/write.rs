@@ -19,7 +19,7 @@ use crate::file_id::FileId;
 use crate::layout::LogPart;
 use crate::log::LogId;
 
-pub(super) const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub(crate) const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a node that stops waits for the abort of an upload.
 const FINAL_ABORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The tags of a file of 4 GiB.
@@ -33,10 +33,6 @@ pub(crate) struct ArchiveWriter {
     manifest: Manifest,
     /// The manifest gets it once it is known to name this log's archive.
     pub(super) url: String,
-    /// Whether this process has seen the marker.
-    pub(super) is_confirmed: bool,
-    /// False once the store has refused that write.
-    pub(super) may_create_instance_id: bool,
     /// Whether this process has chosen the prefix, which then has no other continuation of the log.
     is_new_prefix: bool,
     /// The last segment that this process has moved to another branch.
@@ -72,7 +68,7 @@ impl ArchiveWriter {
         bucket.get_store()?;
         let (node_name, part) = LogPart::split_node_name(&options.node_name);
         let is_own = |it: &Manifest| LogPart::split_copy_name(&it.copy_name) == (node_name, part);
-        // A restart before the first upload must not leave a prefix with only a marker.
+        // A restart before the first upload is recorded must keep the prefix.
         let stored_manifest = match stored_manifest {
             None => {
                 Manifest::read(data_directory, part)?.filter(|it| it.log_id == log_id && is_own(it))
@@ -116,8 +112,6 @@ impl ArchiveWriter {
             data_directory: data_directory.into(),
             url: manifest.url.clone(),
             manifest,
-            is_confirmed: false,
-            may_create_instance_id: true,
             is_new_prefix: false,
             last_moved_segment: None,
             stop: crossbeam_channel::never(),
@@ -159,15 +153,11 @@ impl ArchiveWriter {
         self.archive.run_cancellable_request(&self.stop, request)
     }
 
-    pub(super) fn put_object(&self, name: String, bytes: Bytes) -> Result<(), ArchiveError> {
-        let mut object = ObjectUpload::new(self.archive.clone(), name);
-        self.run_request(object.write(bytes))?;
-        self.run_request(object.finish())
-    }
-
     /// Completes the upload of a file.
     fn put_tags(&self, tags_name: String, tags: Vec<u8>) -> Result<(), ArchiveError> {
-        self.put_object(tags_name, tags.into())?;
+        let mut object = ObjectUpload::new(self.archive.clone(), tags_name);
+        self.run_request(object.write(tags.into()))?;
+        self.run_request(object.finish())?;
         self.archive.status.lock().uploaded_file_total += 1;
         Ok(())
     }
@@ -336,10 +326,7 @@ impl Upload<'_> {
                 writer.put_tags(tags_name, tags).map(|()| true)?
             }
         };
-        if is_stored && !writer.archive.contains(file) {
-            writer.write_upload_record(file)?;
-        }
-        writer.archive.check_marker()?;
+        writer.archive.check_owner()?;
         if !is_stored {
             let files = &writer.manifest.files;
             let branch = files.get_last_branch().create_child(files.get_segment_end());

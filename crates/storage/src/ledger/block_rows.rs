@@ -162,7 +162,7 @@ impl Ledger {
             let Some(archive) = self.tiers().find_archive(file) else { continue };
             let limit_rate = |byte_count| pacer.limit_rate(byte_count, stop);
             if verify_archived_file(archive, file, stop, limit_rate)?.is_none() {
-                archive.check_marker()?;
+                archive.check_owner()?;
                 tracing::warn!(%file, "using the archived copy in place of a damaged local file");
                 remove_file(&self.tiers().get_path(file))?;
                 has_evicted = true;

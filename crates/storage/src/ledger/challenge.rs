@@ -1,13 +1,12 @@
 //! J5: shows an operator that this node can read its whole history, and where it keeps it.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use nuvale_types::{Digest, Domain};
+use nuvale_types::{ArchiveId, Digest, Domain};
 
 use super::{Leaf, Ledger, LedgerReader};
 use crate::StorageError;
-use crate::archive::Archive;
+use crate::archive::{Archive, ArchiveFault};
 
 /// A node that has lost a quarter of its entries passes once in 10,000 challenges.
 const SAMPLE_COUNT: u64 = 32;
@@ -84,19 +83,15 @@ impl LedgerReader<'_> {
 }
 
 impl Ledger {
-    /// Equal for nodes that archive to one bucket or directory. `None` if nothing is archived.
-    pub fn find_archive_id(&self) -> Result<Option<Digest>, StorageError> {
-        Ok(self.find_used_archive().map(|archive| archive.compute_store_id()).transpose()?)
-    }
-
-    /// Like [`crate::ArchiveStatus::instance_id`], from a new request. An error gives `None`, so that
-    /// fewer copies count.
-    pub fn read_archive_instance_id(&self) -> Option<(Digest, Digest)> {
-        self.find_used_archive()?.read_instance_id()
-    }
-
-    fn find_used_archive(&self) -> Option<&Arc<Archive>> {
+    /// From a new request. `None` if no segment is archived.
+    pub fn find_archive_id(&self) -> Result<Option<ArchiveId>, StorageError> {
         let mut archives = self.iter_stores().filter_map(|ledger| ledger.tiers().archive.as_ref());
-        archives.find(|archive| archive.get_files().get_segment_end() > 0)
+        match archives.find(|archive| archive.has_segments()).map(Archive::check_owner) {
+            // Its objects may be readable nevertheless.
+            Some(Err(error)) if error.fault == ArchiveFault::Foreign => {
+                Ok(Some(ArchiveId::default()))
+            }
+            result => Ok(result.transpose()?),
+        }
     }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use super::Ledger;
 use super::archiver::verify_archived_file;
 use super::pacer::{Interruption, Pacer, StopSignal};
-use crate::archive::{Archive, DEFAULT_MIN_LISTING_PAUSE};
+use crate::archive::{Archive, DEFAULT_MIN_LISTING_PAUSE, STOP_POLL_INTERVAL};
 use crate::file::restore_content;
 use crate::file_id::{FileId, INDEX_DIRECTORY, LOG_DIRECTORY};
 use crate::join::encode_snapshot_file;
@@ -82,9 +82,16 @@ fn start_archive_listing(
         let (stop, mut pause) = (StopSignal(stop), min_pause);
         while stop.sleep(pause).is_ok() {
             let start = Instant::now();
-            let is_stopped = || stop.sleep(Duration::ZERO).is_err();
-            for error in archives.iter().filter_map(|it| it.queue_missing_files(is_stopped).err()) {
-                tracing::warn!(%error, "cannot list the archive");
+            for archive in &archives {
+                let listing = archive.start_listing();
+                let poll_listing = || {
+                    stop.sleep(Duration::ZERO)
+                        .ok()
+                        .map(|()| listing.poll_result(STOP_POLL_INTERVAL))
+                };
+                if let Some(Err(error)) = std::iter::from_fn(poll_listing).flatten().next() {
+                    tracing::warn!(%error, "cannot list the archive");
+                }
             }
             pause = min_pause.max(LISTING_PAUSE_FACTOR * start.elapsed());
         }
@@ -114,7 +121,7 @@ fn scrub_archive(
         // Every object of an unmounted directory would be queued as missing.
         let has_fault =
             |status: crate::ArchiveStatus| status.is_failing || status.damaged_file_count > 0;
-        while has_fault(archive.get_status()) && archive.check_marker().is_err() {
+        while has_fault(archive.get_status()) && archive.check_owner().is_err() {
             stop.sleep(pause)?;
         }
         // During an outage the next file would fail too, so the pass waits for this one.

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use nuvale_storage::{
     ArchiveFault, ArchiveOptions, ArchiveStatus, LogItem, LogOffset, LogReader, PageIo, RecordKind,
-    StorageError, StorageOptions, StoredBlock,
+    StorageError, StorageOptions, StoredBlock, initialize_archive,
 };
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -36,6 +36,7 @@ use crate::harness::*;
 /// A table file of 8,128 leaf hashes.
 const FIRST_TABLE_FILE: &str = "index/tree-00.table";
 const SECOND_TABLE_FILE: &str = "index/tree-00.0000000000064.table";
+const OWNER_OBJECT: &str = "node-0.owner";
 const SEGMENT: &str = "log/0000000001.segment";
 
 /// Two epochs, two complete table files, and enough later blocks that a restart replays neither.
@@ -54,6 +55,14 @@ static HISTORY: LazyLock<History> = LazyLock::new(|| {
     history
 });
 
+/// Creates `directory`, and initializes it for `node_name`. Returns options with its URL.
+pub fn create_archive(directory: &Path, node_name: &str) -> ArchiveOptions {
+    fs::create_dir_all(directory).unwrap();
+    let options = ArchiveOptions::new(format!("file://{}", directory.display()), node_name.into());
+    initialize_archive(build_genesis().ledger_id(), &options).unwrap();
+    options
+}
+
 /// A data directory and its archive, below one temporary directory.
 struct Tiers {
     root: TempDir,
@@ -64,7 +73,9 @@ impl Tiers {
     fn new() -> Self {
         let root = tempfile::tempdir().unwrap();
         fs::create_dir(root.path().join("data")).unwrap();
-        Self { root, store: FaultyStore::new() }
+        let tiers = Self { root, store: FaultyStore::new() };
+        create_archive(&tiers.get_archive_path(), "node-0");
+        tiers
     }
 
     /// Holds all of `HISTORY`, with every file evicted that can be.
@@ -550,11 +561,15 @@ fn a_table_that_is_stored_as_one_file_is_read_at_once_and_split_in_the_backgroun
 fn nothing_is_written_to_the_archive_of_another_ledger() {
     let tiers = Tiers::new();
     HISTORY.write_to(&tiers.get_data_path(""), HISTORY.commits.len());
+    fs::remove_dir_all(tiers.get_archive_path()).unwrap();
     fs::create_dir(tiers.get_archive_path()).unwrap();
-    fs::write(tiers.get_archive_path().join("ledger-id"), "ab".repeat(32)).unwrap();
+    let options = tiers.build_options().archive.unwrap();
+    initialize_archive(nuvale_types::Digest::ZERO, &options).unwrap();
+    let error = initialize_archive(build_genesis().ledger_id(), &options).unwrap_err();
+    assert_eq!(error.fault, ArchiveFault::Foreign);
     let node = tiers.open(tiers.build_options());
     wait_until("two rounds fail", || get_status(&node).get_error_total(ArchiveFault::Foreign) > 1);
-    assert_eq!(fs::read_dir(tiers.get_archive_path()).unwrap().count(), 1);
+    assert_eq!(fs::read_dir(tiers.get_archive_path()).unwrap().count(), 3);
 }
 
 #[test]
@@ -581,7 +596,6 @@ fn the_objects_of_an_unmounted_subdirectory_are_not_taken_for_lost() {
     let tiers = Tiers::with_history();
     let (path, unmounted) = (tiers.get_object_path(""), tiers.root.path().join("unmounted"));
     fs::rename(&path, &unmounted).unwrap();
-    // Another file remains, but not the marker.
     fs::create_dir(&path).unwrap();
     fs::write(path.join("other"), "other").unwrap();
     let node = tiers.open(tiers.build_options());

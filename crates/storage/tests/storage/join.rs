@@ -274,10 +274,8 @@ fn a_new_part_moves_nothing_to_an_unmounted_archive() {
 
 /// Also returns the archive's URL. Every sealed segment is evicted.
 fn build_archive_options(archive_directory: &Path) -> (String, StorageOptions) {
-    // An empty directory would be taken for a mount point.
-    fs::create_dir_all(archive_directory.join("lost+found")).unwrap();
-    let url = format!("file://{}", archive_directory.display());
-    let archive = ArchiveOptions::new(url.clone(), "node-0".into());
+    let archive = crate::archive::create_archive(archive_directory, "node-0");
+    let url = archive.url.clone();
     let archive = Some(ArchiveOptions { max_local_bytes: 0, ..archive });
     (url, StorageOptions { archive, segment_bytes: 16 << 10, ..build_options() })
 }
@@ -405,7 +403,7 @@ fn the_history_is_archived_while_it_is_fetched() {
         .unwrap()
         .map(|it| it.unwrap().file_name().into_string().unwrap());
     let first_name =
-        names.find(|name| name.starts_with("node-") && !name.contains("joined")).unwrap();
+        names.find(|name| name.starts_with("node-0-") && !name.contains("joined")).unwrap();
     let first_url = format!("{url}/{first_name}");
     assert_eq!(LogReader::open_archive(&first_url).unwrap().len(), 1);
     // After a wipe, the node also has a prefix of its earlier disk, and the first part is a copy by itself.
@@ -426,26 +424,6 @@ fn the_history_is_archived_while_it_is_fetched() {
     let records = read_records(directory.path());
     assert_eq!(records.iter().filter(|record| record.kind == RecordKind::Padding).count(), 1);
     assert_eq!(LogReader::open_all(directory.path()).unwrap().len(), 2);
-}
-
-#[test]
-fn nodes_have_one_archive_id_exactly_if_they_archive_to_one_directory() {
-    let (history, archives) = (History::with_blocks(300), [(); 2].map(|()| tempdir().unwrap()));
-    let nodes = [("node-0", 0), ("node-1", 0), ("node-1", 1)].map(|(name, archive_index)| {
-        let (url, _) = build_archive_options(archives[archive_index].path());
-        let (archive, directory) =
-            (Some(ArchiveOptions::new(url, name.into())), tempdir().unwrap());
-        let mut node =
-            TestNode::open(directory.path(), StorageOptions { archive, ..build_options() });
-        assert_eq!(node.storage.ledger.find_archive_id().unwrap(), None);
-        history.commits.chunks(10).for_each(|commits| node.commit(commits));
-        wait_until("a segment is archived", || {
-            node.storage.ledger.find_archive_id().unwrap().is_some()
-        });
-        (node, directory)
-    });
-    let ids = nodes.each_ref().map(|(node, _)| node.storage.ledger.find_archive_id().unwrap());
-    assert!(ids[0] == ids[1] && ids[1] != ids[2], "{ids:?}");
 }
 
 #[test]
@@ -473,29 +451,29 @@ fn the_history_may_end_an_epoch_at_another_block_than_the_snapshot() {
 }
 
 #[test]
-fn a_joined_part_moves_nothing_to_an_outdated_copy_of_the_archive() {
-    let (history, directory, archive) = (build_history(), tempdir().unwrap(), tempdir().unwrap());
+fn a_joined_part_evicts_nothing_to_an_outdated_copy_of_the_archive() {
+    let (mut history, directory, archive) =
+        (build_history(), tempdir().unwrap(), tempdir().unwrap());
     let (_, options) = build_archive_options(archive.path());
     let options = StorageOptions { segment_bytes: 8 << 10, ..options };
     let get_status = |node: &TestNode| node.storage.ledger.get_status().archive.unwrap();
     let mut node = TestNode::open(directory.path(), options.clone());
     let list_paths = || fs::read_dir(archive.path()).unwrap().map(|it| it.unwrap().path());
     let has_object = |name| list_paths().any(|prefix| prefix.join(name).exists());
-    wait_until("the marker exists", || has_object("ledger-id"));
     let outdated = copy_directory(archive.path());
     history.commits[..280].chunks(10).for_each(|commits| node.commit(commits));
     wait_until("3 segments are archived", || has_object("log/0000000002.segment"));
+    wait_until("a segment is evicted", || get_status(&node).evicted_file_total > 0);
     drop(node);
 
     exchange_directories(outdated.path(), archive.path());
-    let node = join(&history, 290, directory.path(), options);
-    let has_joined_prefix =
-        || list_paths().any(|path| path.file_name().unwrap().to_string_lossy().contains("joined"));
-    wait_until("several rounds end", || {
-        let fault = nuvale_storage::ArchiveFault::Foreign;
-        has_joined_prefix() || get_status(&node).get_error_total(fault) > 5
-    });
-    assert!(!has_joined_prefix());
+    let mut node = join(&history, 290, directory.path(), options);
+    history.add_blocks(400);
+    node.get_missing(&history).chunks(10).for_each(|commits| node.commit(commits));
+    let get_fault_total = || get_status(&node).get_error_total(ArchiveFault::Foreign);
+    wait_until("the joined part uploads", || get_status(&node).uploaded_file_total > 3);
+    let initial_total = get_fault_total();
+    wait_until("further rounds end", || get_fault_total() > initial_total + 2);
     assert_eq!(get_status(&node).evicted_file_total, 0);
 }
 

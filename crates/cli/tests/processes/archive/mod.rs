@@ -30,6 +30,20 @@ fn write_settings(cluster: &TestCluster, url: &str, storage_settings: &str) {
     }
 }
 
+fn invoke_initialization(cluster: &TestCluster, node_id: NodeId, url: &str) -> Invocation {
+    let command = Invocation::new(&format!("archive init --node {node_id}")).with_arguments([url]);
+    (command.with_path("--cluster", cluster.get_directory().path()))
+        .with_variables(&cluster.node_variables)
+}
+
+async fn configure_archive(cluster: &TestCluster, url: &str, storage_settings: &str) {
+    url.strip_prefix("file://").iter().for_each(|path| fs::create_dir_all(path).unwrap());
+    for node_id in cluster.list_nodes() {
+        invoke_initialization(cluster, node_id, url).run().await.expect_exit_code(0);
+    }
+    write_settings(cluster, url, storage_settings);
+}
+
 fn get_archive_directory(cluster: &TestCluster) -> (PathBuf, String) {
     let path = cluster.get_directory().path().join("archive");
     let url = format!("file://{}", path.display());
@@ -67,7 +81,7 @@ fn invoke_archive_audit(cluster: &TestCluster, url: &str) -> Invocation {
 
 /// Kills all nodes while they archive, wipes one, and then uses every kind of read.
 async fn check_archived_history(cluster: &mut TestCluster, url: &str) {
-    write_settings(cluster, url, "");
+    configure_archive(cluster, url, "").await;
     let (load, node_ids) = (start_archiving(cluster).await, cluster.list_nodes());
     restart_nodes(cluster, &node_ids).await;
     cluster.kill_nodes(&[NodeId(0)]).unwrap();
@@ -110,7 +124,7 @@ async fn an_audit_names_each_defect_of_an_archive() {
     let mut cluster = TestCluster::create(4).await;
     let (path, url) = get_archive_directory(&cluster);
     invoke_archive_audit(&cluster, &url).expect_error(2, "it has no segment").await;
-    write_settings(&cluster, &url, "");
+    configure_archive(&cluster, &url, "").await;
     start_archiving(&mut cluster).await.finish().await;
     let node_ids = cluster.list_nodes();
     cluster.kill_nodes(&node_ids).unwrap();
@@ -160,4 +174,29 @@ async fn a_node_with_half_of_its_credentials_exits_without_asking_the_metadata_s
         .await;
     mock.set_nonblocking(true).unwrap();
     assert!(mock.accept().is_err());
+}
+
+#[tokio::test]
+async fn a_node_keeps_its_files_until_its_archive_is_initialized() {
+    let mut cluster = TestCluster::create(4).await;
+    let (path, url) = get_archive_directory(&cluster);
+    write_settings(&cluster, &url, "");
+    cluster.start_and_wait().await;
+    let _load = Load::start(&cluster).await;
+    cluster.wait_for_log(NODE, "nuvale archive init").await;
+    wait_for_metric(&cluster, NODE, "backlog_bytes", 1.0).await;
+    invoke_initialization(&cluster, NODE, &url).expect_error(2, "no such directory").await;
+    assert!(!path.exists());
+
+    fs::create_dir(&path).unwrap();
+    invoke_initialization(&TestCluster::create(4).await, NODE, &url)
+        .run()
+        .await
+        .expect_exit_code(0);
+    invoke_initialization(&cluster, NODE, &url).expect_error(1, "it holds ledger").await;
+    fs::remove_dir_all(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    invoke_initialization(&cluster, NODE, &url).run().await.expect_exit_code(0);
+    wait_for_metric(&cluster, NODE, "evicted_files_total", 1.0).await;
+    assert_eq!(cluster.read_metric(NodeId(0), "nuvale_archive_stored_bytes").await, 0.0);
 }

@@ -13,7 +13,7 @@ fn invoke_append(cluster: &TestCluster, member_id: u32, options: &str) -> Invoca
 async fn start_with_archived_checkpoint() -> TestCluster {
     let mut cluster = TestCluster::create(4).await;
     let ((path, url), node_ids) = (get_archive_directory(&cluster), cluster.list_nodes());
-    write_settings(&cluster, &url, "");
+    configure_archive(&cluster, &url, "").await;
     cluster.start_and_wait().await;
     invoke_append(&cluster, 1, "").read_json().await;
     let old_checkpoint = cluster.get_directory().path().join("members/1.key.checkpoint");
@@ -78,7 +78,7 @@ async fn a_member_whose_last_entry_and_checkpoint_are_archived_appends_without_t
 async fn a_wiped_node_whose_lag_is_short_and_archived_joins_without_the_archive() {
     let mut cluster = TestCluster::create(4).await;
     let ((path, url), node_ids) = (get_archive_directory(&cluster), cluster.list_nodes());
-    write_settings(&cluster, &url, "");
+    configure_archive(&cluster, &url, "").await;
     start_archiving(&mut cluster).await.finish().await;
     fs::rename(&path, path.with_extension("unmounted")).unwrap();
     cluster.kill_nodes(&node_ids).unwrap();
@@ -94,15 +94,15 @@ async fn a_restored_node_that_has_joined_before_joins_again_without_the_archive(
     let mut cluster = TestCluster::create(4).await;
     let ((path, url), node_ids) = (get_archive_directory(&cluster), cluster.list_nodes());
     let unmounted_path = path.with_extension("unmounted");
-    write_settings(&cluster, &url, "");
+    configure_archive(&cluster, &url, "").await;
     start_archiving(&mut cluster).await.finish().await;
     cluster.kill_nodes(&[NODE]).unwrap();
     cluster.wipe_state(NODE, &[StatePart::Data]).unwrap();
-    write_settings(&cluster, &url, "[join]\nmin_lag_entries = 10");
+    configure_archive(&cluster, &url, "[join]\nmin_lag_entries = 10").await;
     cluster.start_and_wait().await;
     cluster.wait_for_log(NODE, "the history is complete").await;
     cluster.kill_nodes(&[NODE]).unwrap();
-    write_settings(&cluster, &url, "");
+    configure_archive(&cluster, &url, "").await;
     let data_directory = cluster.get_state_path(NODE, StatePart::Data);
     let backup = cluster.back_up_state(NODE, &[StatePart::Data]).unwrap();
 
@@ -140,7 +140,7 @@ async fn a_restored_node_that_has_joined_before_joins_again_without_the_archive(
 async fn a_node_restored_from_a_backup_votes_without_the_archive_and_keeps_its_history() {
     let mut cluster = TestCluster::create(4).await;
     let ((path, url), node_ids) = (get_archive_directory(&cluster), cluster.list_nodes());
-    write_settings(&cluster, &url, "");
+    configure_archive(&cluster, &url, "").await;
     let mut receipts = start_archiving(&mut cluster).await.finish().await;
     cluster.kill_nodes(&node_ids).unwrap();
     let (data_directory, backup_directory) =

@@ -6,7 +6,7 @@ use super::*;
 async fn a_voter_that_the_quorum_needs_catches_up_without_an_archive() {
     let mut cluster = TestCluster::create(4).await;
     let (path, url) = get_archive_directory(&cluster);
-    write_settings(&cluster, &url, "");
+    configure_archive(&cluster, &url, "").await;
     cluster.start_and_wait().await;
     // Before the load, so that the voter lacks the first segment however late the kill is.
     cluster.kill_nodes(&[NodeId(3)]).unwrap();

@@ -8,7 +8,7 @@ use crate::support::get_numbers;
 async fn a_member_with_a_reused_id_lists_its_entries_and_needs_no_archive_for_a_local_time_range() {
     let mut cluster = TestCluster::create(4).await;
     let ((path, url), node_ids) = (get_archive_directory(&cluster), cluster.list_nodes());
-    write_settings(&cluster, &url, "");
+    configure_archive(&cluster, &url, "").await;
     cluster.start_and_wait().await;
     reuse_member_id(&mut cluster).await;
     let invoke = |cluster: &TestCluster, arguments: &str| {

@@ -45,7 +45,7 @@ async fn history_in_s3_serves_reads_receipts_catch_up_and_audits() {
 #[tokio::test]
 async fn appends_continue_while_the_server_is_down_or_throttles() {
     let Some((mut cluster, mut server, url)) = create_cluster().await else { return };
-    write_settings(&cluster, &url, "");
+    configure_archive(&cluster, &url, "").await;
     let load = start_archiving(&mut cluster).await;
     server.kill().await;
     restart_nodes(&mut cluster, &[NODE]).await;
@@ -71,7 +71,7 @@ async fn appends_continue_while_the_server_is_down_or_throttles() {
 #[tokio::test]
 async fn the_scrubber_restores_a_deleted_object_from_peers() {
     let Some((mut cluster, server, url)) = create_cluster().await else { return };
-    write_settings(&cluster, &url, "scrub_pause_ms = 500");
+    configure_archive(&cluster, &url, "scrub_pause_ms = 500").await;
     let receipts = start_archiving(&mut cluster).await.finish().await;
     let client = server.build_client();
     let mut copies =
@@ -90,7 +90,7 @@ async fn the_scrubber_restores_a_deleted_object_from_peers() {
 #[tokio::test]
 async fn a_restored_node_with_wrong_credentials_votes_and_later_completes_its_history() {
     let Some((mut cluster, server, url)) = create_cluster().await else { return };
-    write_settings(&cluster, &url, "");
+    configure_archive(&cluster, &url, "").await;
     let mut receipts = start_archiving(&mut cluster).await.finish().await;
     cluster.kill_nodes(&[NODE]).unwrap();
     let (data_directory, backup_directory) =
@@ -138,7 +138,8 @@ async fn a_removal_passes_although_the_samples_of_its_challenge_outlast_the_time
     let mut cluster = TestCluster::create(5).await;
     let Some(server) = S3Server::start().await else { return };
     cluster.node_variables = server.list_variables();
-    write_settings(&cluster, &format!("s3://{BUCKET}/prefix"), "scrub_bytes_per_second = 0");
+    configure_archive(&cluster, &format!("s3://{BUCKET}/prefix"), "scrub_bytes_per_second = 0")
+        .await;
     cluster.start_and_wait().await;
     cluster.append_lines(0, &format!("{}\n", "x".repeat(60_000)).repeat(64)).await;
     // A restart replays no block of an ended epoch, so those are archived.
@@ -166,7 +167,7 @@ async fn a_removal_passes_although_the_samples_of_its_challenge_outlast_the_time
 #[tokio::test]
 async fn an_export_names_its_remedy_before_it_waits_for_a_hung_archive() {
     let Some((mut cluster, server, url)) = create_cluster().await else { return };
-    write_settings(&cluster, &url, "");
+    configure_archive(&cluster, &url, "").await;
     start_archiving(&mut cluster).await.finish().await;
     cluster.stop_nodes(&[NODE]).await.unwrap();
     let hung_server = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -80,6 +80,10 @@ async fn an_upload_has_checksums_repeats_only_a_failed_part_and_is_aborted_if_it
         "storage.segment_bytes = 9_000_000\narchive = {{ url = 's3://{BUCKET}', max_local_bytes = 1 }}"
     );
     fs::write(cluster.get_directory().get_settings_file(NODE), settings).unwrap();
+    invoke_initialization(&cluster, NODE, &format!("s3://{BUCKET}"))
+        .run()
+        .await
+        .expect_exit_code(0);
     cluster.start_and_wait().await;
     cluster.append_lines(3, &("x".repeat(60_000) + "\n").repeat(160)).await;
     let load = Load::start(&cluster).await;

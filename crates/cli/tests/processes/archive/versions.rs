@@ -36,10 +36,12 @@ impl Fixture {
 
     async fn open_and_wait(&self, is_done: impl Fn(ArchiveStatus) -> bool) -> Storage {
         let archive = ArchiveOptions::new(self.get_url(), "node-0".into());
-        let options =
-            StorageOptions::from_archive(ArchiveOptions { max_local_bytes: 0, ..archive });
         let genesis = read_cluster_file(self.get_path("cluster.toml")).unwrap();
         let genesis = Committee::from_genesis(genesis).unwrap();
+        fs::create_dir_all(self.get_path("archive")).unwrap();
+        nuvale_storage::initialize_archive(genesis.ledger_id(), &archive).unwrap();
+        let options =
+            StorageOptions::from_archive(ArchiveOptions { max_local_bytes: 0, ..archive });
         let storage = nuvale_storage::open(&self.get_path("data"), genesis, options, drop).unwrap();
         let get_status = || storage.ledger.get_status().archive.unwrap();
         wait_until("the archiver has run", async || is_done(get_status())).await;
@@ -78,7 +80,7 @@ async fn a_version_1_data_directory_archives_and_reads_back_whole() {
 }
 
 #[tokio::test]
-async fn a_version_2_archive_opens_whole_and_gets_its_marker() {
+async fn a_version_2_archive_opens_whole_and_continues_after_its_initialization() {
     let fixture = Fixture::copy("version-2-archive");
     fixture.assert_audit_equals(["--archive", &fixture.get_url()], 1).await;
     let has_saved_url = || {

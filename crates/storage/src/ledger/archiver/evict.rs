@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use super::eviction_gate::{EvictionGate, Permission};
 use super::unlinked::free_in_steps;
 use super::{MAX_FILES_PER_ROUND, RateLimit};
 use crate::archive::Archive;
@@ -22,6 +23,7 @@ const FREE_STEP_INTERVAL: Duration = Duration::from_millis(8);
 
 pub(super) struct Evictor {
     archive: Arc<Archive>,
+    gate: Arc<EvictionGate>,
     stop: StopSignal,
     pub pacer: Pacer,
     rate_limit: RateLimit,
@@ -32,6 +34,7 @@ pub(super) struct Evictor {
 impl Evictor {
     pub fn new(
         archive: Arc<Archive>,
+        gate: Arc<EvictionGate>,
         stop: StopSignal,
         options: &ArchiveOptions,
         rate_limit: RateLimit,
@@ -39,6 +42,7 @@ impl Evictor {
         let headroom_bytes = HEADROOM_SEGMENT_COUNT * rate_limit.segment_bytes;
         Self {
             archive,
+            gate,
             stop,
             pacer: Pacer::new(options.max_bytes_per_second, Instant::now()),
             rate_limit,
@@ -75,8 +79,15 @@ impl Evictor {
                 retained_bytes = local_bytes - target_bytes;
                 break;
             }
-            let is_damaged = self.archive.damaged_files.lock().contains_key(&file);
-            if !is_damaged && self.find_fault(ledger, file)?.is_none() {
+            if self.archive.damaged_files.lock().contains_key(&file) {
+                continue;
+            }
+            match self.gate.check_eviction(&self.archive, file)? {
+                Permission::Granted => {}
+                Permission::AwaitingRestoration => continue,
+                Permission::AwaitingListing => break,
+            }
+            if self.find_fault(ledger, file)?.is_none() {
                 // Otherwise a start after a crash would need the archive for the headers of `archived`.
                 if evicted_count == 0 {
                     ledger.save_time_index();
@@ -98,7 +109,10 @@ impl Evictor {
     ) -> Result<Option<ArchiveFault>, Interruption> {
         let limit_rate = |byte_count| self.pacer.limit_rate(byte_count, &self.stop);
         let fault = ledger.verify_object(&self.archive, file, &self.stop, limit_rate)?;
-        self.archive.check_marker()?;
+        self.archive.check_owner()?;
+        if fault == Some(ArchiveFault::Missing) {
+            self.gate.report_missing_file(&self.archive, file);
+        }
         Ok(fault)
     }
 

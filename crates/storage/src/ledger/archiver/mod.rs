@@ -4,6 +4,7 @@
 //! between any two steps only repeats one of them.
 
 mod evict;
+mod eviction_gate;
 mod foreign_objects;
 mod part;
 mod restore;
@@ -19,6 +20,7 @@ use std::time::{Duration, Instant};
 use nuvale_types::Epoch;
 
 use self::evict::Evictor;
+use self::eviction_gate::EvictionGate;
 pub(super) use self::part::ArchivedPart;
 pub(super) use self::verify::verify_archived_file;
 use super::Ledger;
@@ -32,7 +34,7 @@ use crate::{ArchiveFault, StorageError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ARCHIVE_ID_INTERVAL: Duration = Duration::from_secs(10);
-const INSTANCE_ID_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const OUTAGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Of each kind. A round evicts what the one before has uploaded, so a backlog frees space early.
 const MAX_FILES_PER_ROUND: usize = 8;
 const BYTES_PER_SECOND_PER_WAITING_SEGMENT: u64 = 32_000_000;
@@ -57,7 +59,7 @@ impl RateLimit {
 /// A step whose success ends the report of its failure, because the rest of a round can take hours.
 #[derive(Clone, Copy, PartialEq)]
 enum RoundStep {
-    IdentityCheck,
+    OwnerCheck,
     Upload,
 }
 
@@ -97,23 +99,25 @@ pub(super) fn start_archiver(parts: Vec<ArchivedPart>) -> Result<Worker<Infallib
     if parts.iter().all(|part| part.writer.is_none()) {
         return start_archive_identifier(parts);
     }
-    let refresher = start_instance_id_refresher(&parts)?;
+    let outage_monitor = start_outage_monitor(&parts)?;
+    let gate = Arc::new(EvictionGate::new(parts.iter().map(|part| part.archive.clone())));
     Worker::spawn("archiver", crossbeam_channel::bounded(0), move |stop| {
-        let _refresher = refresher;
+        let _outage_monitor = outage_monitor;
         lower_thread_priority();
         let stop = StopSignal(stop);
-        let mut archivers = Vec::from_iter(parts.into_iter().map(|it| Archiver::new(it, &stop)));
+        let mut archivers =
+            Vec::from_iter(parts.into_iter().map(|it| Archiver::new(it, &gate, &stop)));
         while run_due_rounds(&mut archivers, &stop).is_ok() {}
     })
 }
 
-/// A round can last longer than an instance ID is reported after its read.
-fn start_instance_id_refresher(parts: &[ArchivedPart]) -> Result<Worker<Infallible>, StorageError> {
+/// Notices an outage while a round is busy with one request or file.
+fn start_outage_monitor(parts: &[ArchivedPart]) -> Result<Worker<Infallible>, StorageError> {
     let archives = Vec::from_iter(parts.iter().map(|part| part.archive.clone()));
-    Worker::spawn("instance-id", crossbeam_channel::bounded(0), move |stop| {
+    Worker::spawn("archive-check", crossbeam_channel::bounded(0), move |stop| {
         let stop = StopSignal(stop);
-        while stop.sleep(INSTANCE_ID_POLL_INTERVAL).is_ok() {
-            archives.iter().for_each(|archive| archive.refresh_stale_instance_id(&stop.0));
+        while stop.sleep(OUTAGE_POLL_INTERVAL).is_ok() {
+            archives.iter().for_each(|archive| archive.check_during_round(&stop.0));
         }
     })
 }
@@ -178,7 +182,7 @@ fn unlist_intact_files(
             (None, ..) => {}
             // A copy is complete without a snapshot, so the manifest drops it, as in a restoration.
             (Some(fault), FileId::Snapshot(_), Some(writer)) if fault.is_damage() => {
-                archive.check_marker().or_else(|_| archive.check_readable())?;
+                archive.check_owner().map(drop).or_else(|_| archive.check_readable())?;
                 writer.update_manifest(|manifest| manifest.files.remove_file(file))?;
             }
             _ => continue,
@@ -189,7 +193,7 @@ fn unlist_intact_files(
 }
 
 impl Archiver {
-    fn new(part: ArchivedPart, stop: &StopSignal) -> (Self, Evictor) {
+    fn new(part: ArchivedPart, gate: &Arc<EvictionGate>, stop: &StopSignal) -> (Self, Evictor) {
         let ArchivedPart { ledger, archive, writer, options } = part;
         let segment_bytes = options.segment_bytes.into();
         let (mut writer, options) = writer.zip(options.archive).expect("archiving is on");
@@ -197,7 +201,8 @@ impl Archiver {
             RateLimit { max_bytes_per_second: options.max_bytes_per_second, segment_bytes };
         let next_bounds = ledger.snapshot_bounds.lock().clone();
         writer.stop = stop.0.clone();
-        let evictor = Evictor::new(archive.clone(), stop.clone(), &options, rate_limit);
+        let evictor =
+            Evictor::new(archive.clone(), gate.clone(), stop.clone(), &options, rate_limit);
         let mut archiver = Self {
             ledger,
             archive,
@@ -239,11 +244,11 @@ impl Archiver {
         (status.is_failing, status.is_retrying_write) = (result.is_err(), false);
         drop(status);
         self.failed_step = match &result {
-            // Every step checks the marker.
+            // Every step checks the owner.
             Err(Interruption::Failed(StorageError::Archive(error)))
                 if error.fault == ArchiveFault::Foreign =>
             {
-                Some(RoundStep::IdentityCheck)
+                Some(RoundStep::OwnerCheck)
             }
             _ => failed_step,
         };
@@ -283,10 +288,8 @@ impl Archiver {
         let local_bytes = local_bytes
             + backlog_bytes.min(PEAK_BACKLOG_SEGMENT_COUNT * self.rate_limit.segment_bytes);
 
-        self.confirm_identity().inspect_err(|_| *failed_step = Some(RoundStep::IdentityCheck))?;
-        self.clear_failure(RoundStep::IdentityCheck);
-        self.writer.refresh_instance_id();
-        self.writer.refresh_archive_id().map_err(StorageError::from)?;
+        self.confirm_ownership().inspect_err(|_| *failed_step = Some(RoundStep::OwnerCheck))?;
+        self.clear_failure(RoundStep::OwnerCheck);
         // The two concern different files. A restoration may concern any, so it follows both.
         let ledger = self.ledger.clone();
         let (has_uploaded, has_evicted) = thread::scope(|scope| {
@@ -317,8 +320,8 @@ impl Archiver {
         }
     }
 
-    fn confirm_identity(&mut self) -> Result<(), StorageError> {
-        let (start, result) = (Instant::now(), self.writer.confirm_identity());
+    fn confirm_ownership(&mut self) -> Result<(), StorageError> {
+        let (start, result) = (Instant::now(), self.writer.confirm_ownership());
         let mut status = self.archive.status.lock();
         let start = status.round_outage_start.take().unwrap_or(start);
         let is_unreachable = result.is_err() && status.archived_bytes > 0;

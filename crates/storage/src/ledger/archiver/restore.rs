@@ -63,7 +63,7 @@ impl Archiver {
                     self.archive.damaged_files.lock().remove(&file);
                     result = result.and(Ok(true));
                 }
-                Err(Interruption::Failed(error)) if self.archive.check_marker().is_ok() => {
+                Err(Interruption::Failed(error)) if self.archive.check_owner().is_ok() => {
                     result = Err(error.into());
                 }
                 Err(interruption) => return Err(interruption),
@@ -241,7 +241,7 @@ impl Archiver {
             offset += PART_BYTES as u64;
             self.pacer.limit_rate(PART_BYTES, &self.stop)?;
         }
-        self.archive.check_marker()?;
+        self.archive.check_owner()?;
         fs::rename(temporary, &path).context("rename", temporary)?;
         file::sync_parent(&path)?;
         Ok(is_complete)

@@ -56,7 +56,7 @@ pub(super) fn visit_archived_file(
             }
             Err(error) => {
                 stop.sleep(Duration::ZERO)?;
-                archive.check_marker()?;
+                archive.check_owner()?;
                 archive.queue_restoration(file, offset, &error);
                 return Ok(Some(error.fault));
             }

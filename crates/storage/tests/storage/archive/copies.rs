@@ -1,6 +1,6 @@
 //! Whether a node with an archive counts as a complete copy.
 
-use nuvale_types::{Digest, count_independent_copies};
+use nuvale_types::Digest;
 
 use super::*;
 
@@ -23,8 +23,8 @@ fn a_challenge_fails_without_the_archive_although_it_samples_no_archived_entry()
 fn a_damaged_object_counts_after_a_restart_until_it_is_restored() {
     let tiers = Tiers::with_history();
     flip_bit(&tiers.get_object_path(SEGMENT), 5000);
-    // Without the marker, the archiver starts no restoration.
-    tiers.store.set_hook(|_, path| match path.ends_with("ledger-id") {
+    // Without the owner object, the archiver starts no restoration.
+    tiers.store.set_hook(|_, path| match path.ends_with(OWNER_OBJECT) {
         true => Response::Hang,
         false => Response::Normal,
     });
@@ -127,12 +127,13 @@ fn a_verification_of_an_unmounted_archive_fails_and_finds_no_damage() {
 }
 
 #[test]
-fn a_verification_finds_the_missing_objects_of_a_prefix_that_has_only_its_marker() {
+fn a_verification_finds_the_missing_objects_of_a_prefix_that_has_another_object() {
     let tiers = Tiers::with_history();
     let node = tiers.open(build_options());
     for directory in ["log", "index", "snapshots"] {
         fs::remove_dir_all(tiers.get_object_path(directory)).unwrap();
     }
+    fs::write(tiers.get_object_path("other"), "other").unwrap();
     let verifier = nuvale_storage::CopyVerifier::new(node.storage.ledger.clone());
     wait_until("the pass ends", || verifier.poll_pass(Digest::ZERO).unwrap().is_finished);
     assert!(get_status(&node).damaged_file_count > 0);
@@ -148,50 +149,6 @@ fn an_object_counts_as_missing_although_its_prefix_cannot_be_listed() {
     // The cycle makes the listing fail.
     std::os::unix::fs::symlink(&prefix_path, prefix_path.join("cycle")).unwrap();
     assert_read_fails(&node, ArchiveFault::Missing);
-}
-
-#[test]
-fn directories_with_a_copy_of_one_prefix_count_separately_and_two_paths_of_one_count_once() {
-    let tiers = Tiers::with_history();
-    let identify_storage = |path: &Path| {
-        let url = format!("file://{}", path.display());
-        let node = tiers.open(tiers.change_options(|archive| archive.url = url));
-        let id_path = path.join("instance-id");
-        wait_until("the instance ID exists", || id_path.exists());
-        File::open(id_path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-        wait_until("the instance ID is read", || get_status(&node).instance_id.is_some());
-        let instance_id = node.storage.ledger.read_archive_instance_id();
-        assert_eq!(get_status(&node).instance_id, instance_id);
-        (node.storage.ledger.find_archive_id().unwrap(), instance_id)
-    };
-    let original = identify_storage(&tiers.get_archive_path());
-    let link_path = tiers.root.path().join("link");
-    std::os::unix::fs::symlink(tiers.get_archive_path(), &link_path).unwrap();
-    assert_eq!(count_independent_copies([original, identify_storage(&link_path)]), 1);
-
-    let copy = copy_directory(&tiers.get_archive_path());
-    fs::remove_file(copy.path().join("instance-id")).unwrap();
-    assert_eq!(count_independent_copies([original, identify_storage(copy.path())]), 2);
-}
-
-/// Another node of the directory may still report the earlier one.
-#[test]
-fn the_replacement_of_a_deleted_instance_id_is_not_reported_while_it_is_new() {
-    let tiers = Tiers::with_history();
-    let (node, id_path) =
-        (tiers.open(tiers.build_options()), tiers.get_archive_path().join("instance-id"));
-    File::open(&id_path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-    wait_until("the instance ID is read", || get_status(&node).instance_id.is_some());
-    fs::remove_file(&id_path).unwrap();
-    wait_until("the file is created again", || id_path.exists());
-    assert_eq!(node.storage.ledger.read_archive_instance_id(), None);
-    let (sender, marker_reads) = crossbeam_channel::unbounded();
-    tiers.store.set_hook(move |_, path| {
-        path.ends_with("ledger-id").then(|| sender.send(()));
-        Response::Normal
-    });
-    wait_until("several rounds have run", || marker_reads.len() > 10);
-    assert_eq!(get_status(&node).instance_id, None);
 }
 
 #[test]
@@ -265,7 +222,7 @@ fn an_object_that_hangs_does_not_delay_each_round_of_the_archiver() {
             hang_sender.send(()).ok();
             return Response::Hang;
         }
-        // A round reads this object and its metadata.
+        // A round reads this object.
         path.ends_with("instance-id").then(|| round_sender.send(()));
         Response::Normal
     });

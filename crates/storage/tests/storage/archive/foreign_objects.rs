@@ -85,7 +85,7 @@ fn a_start_uses_no_archived_snapshot_of_another_backup() {
     super::backups::commit_missing_blocks(&mut node, &history);
     let tags_path = tiers.get_object_path("snapshots/0000000001.snapshot.tags");
     wait_until("the snapshot is uploaded", || tags_path.exists());
-    super::sharing::wait_for_instance_id_reads(&tiers);
+    super::identity::wait_for_idle_rounds(&tiers);
     drop(node);
     fs::copy(other.path().join("archive.manifest"), own.path().join("archive.manifest")).unwrap();
     fs::remove_file(own.path().join("index/snapshot")).unwrap();
@@ -101,7 +101,7 @@ fn no_table_file_is_evicted_in_favor_of_an_object_of_another_backup() {
     history.add_blocks(400);
     let evict_table_file = |directory: &Path| {
         let mut node = TestNode::open(directory, tiers.build_options());
-        super::sharing::wait_for_instance_id_reads(&tiers);
+        super::identity::wait_for_idle_rounds(&tiers);
         super::backups::commit_missing_blocks(&mut node, &history);
         wait_until("the table file is evicted", || !directory.join(TABLE_FILE).exists());
         node

@@ -17,20 +17,55 @@ fn append_blocks(node: &mut TestNode, history: &mut History) {
     node.get_missing(history).chunks(50).for_each(|commits| node.commit(commits));
 }
 
-#[test]
-fn a_node_moves_nothing_to_the_archive_of_another_node_or_to_an_outdated_copy() {
-    let (tiers, mut history) = (Tiers::with_history(), HISTORY.clone());
-    let other = tempfile::tempdir().unwrap();
-    fs::copy(tiers.get_archive_path().join("ledger-id"), other.path().join("ledger-id")).unwrap();
-    let outdated = copy_directory(&tiers.get_archive_path());
-    let mut node = tiers.open(tiers.build_options());
-    let name = format!("log/{:010}.segment", node.storage.ledger.get_log_end().segment);
-    append_blocks(&mut node, &mut history);
-    tiers.wait_until_evicted(&[&name]);
-    drop(node);
+fn list_names(directory: &Path) -> Vec<PathBuf> {
+    fs::read_dir(directory).into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
+}
 
-    for directory in [other, outdated] {
-        let url = format!("file://{}", directory.path().display());
+fn list_local_segments(tiers: &Tiers) -> Vec<PathBuf> {
+    let mut paths = list_names(&tiers.get_data_path("log"));
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "segment"));
+    paths
+}
+
+/// Each round checks the owner, and an idle one does so once.
+pub fn wait_for_idle_rounds(tiers: &Tiers) {
+    let (sender, requests) = crossbeam_channel::unbounded();
+    tiers.store.set_hook(move |_, path| {
+        path.ends_with(OWNER_OBJECT).then(|| sender.send(()));
+        Response::Normal
+    });
+    wait_until("the archiver has run several rounds", || requests.len() > 6);
+}
+
+#[test]
+fn no_file_moves_to_a_first_url_before_its_initialization() {
+    // A typo, an empty mount point, a path below one, one with a file, and another node's archive.
+    for name in ["archvie", "empty", "empty/ledger", "labeled", "other"] {
+        let (tiers, history) = (Tiers::new(), History::with_blocks(400));
+        history.write_to(&tiers.get_data_path(""), history.commits.len());
+        let get_path = |name: &str| tiers.root.path().join(name);
+        ["empty", "labeled"].iter().for_each(|name| fs::create_dir(get_path(name)).unwrap());
+        fs::write(get_path("labeled/NOT-MOUNTED"), "").unwrap();
+        create_archive(&get_path("other"), "node-1");
+        let (directory, names) = (get_path(name), list_names(&get_path(name)));
+        let (url, existed) = (format!("file://{}", directory.display()), directory.exists());
+        let node = tiers.open(tiers.change_options(|archive| archive.url = url));
+        wait_for_foreign_rounds(&node);
+        assert_eq!((list_names(&directory), directory.exists()), (names, existed), "{name}");
+        assert!(tiers.get_data_path(SEGMENT).exists());
+
+        create_archive(&directory, "node-0");
+        tiers.wait_until_evicted(&[SEGMENT]);
+        history.assert_matches(&node.storage.ledger);
+    }
+}
+
+#[test]
+fn a_node_moves_nothing_to_another_archive_even_if_that_is_initialized_for_it() {
+    let (tiers, mut history) = (Tiers::with_history(), HISTORY.clone());
+    for node_name in ["node-1", "node-0"] {
+        let directory = tempfile::tempdir().unwrap();
+        let url = create_archive(directory.path(), node_name).url;
         let mut node = tiers.open(tiers.change_options(|archive| archive.url = url));
         append_blocks(&mut node, &mut history);
         wait_for_foreign_rounds(&node);
@@ -41,6 +76,127 @@ fn a_node_moves_nothing_to_the_archive_of_another_node_or_to_an_outdated_copy() 
     history.assert_matches(&tiers.open(build_options()).storage.ledger);
 }
 
+/// Returns a copy of the archive that lacks evicted segments, and the history that the node has.
+fn create_outdated_copy(tiers: &Tiers) -> (TempDir, History) {
+    let (outdated, mut history) = (copy_directory(&tiers.get_archive_path()), HISTORY.clone());
+    let mut node = tiers.open(tiers.build_options());
+    let name = format!("log/{:010}.segment", node.storage.ledger.get_log_end().segment);
+    append_blocks(&mut node, &mut history);
+    tiers.wait_until_evicted(&[&name]);
+    wait_for_idle_rounds(tiers);
+    (outdated, history)
+}
+
+/// Appends blocks, and fails if the archiver deletes any segment although it uploads them.
+fn assert_no_eviction(tiers: &Tiers, node: &mut TestNode, history: &mut History) {
+    let mut paths = list_local_segments(tiers);
+    let last_segment = node.storage.ledger.get_log_end().segment;
+    append_blocks(node, history);
+    let new_segments = last_segment..=node.storage.ledger.get_log_end().segment;
+    paths
+        .extend(new_segments.map(|index| tiers.get_data_path(&format!("log/{index:010}.segment"))));
+    wait_until("the uploads end, and the missing files count", || {
+        let status = get_status(node);
+        status.uploaded_file_total > 2 && status.backlog_bytes == 0 && status.damaged_file_count > 0
+    });
+    wait_for_idle_rounds(tiers);
+    assert!(paths.iter().all(|path| path.exists()));
+}
+
+#[test]
+fn a_node_evicts_nothing_to_an_outdated_copy_and_continues_with_the_current_archive() {
+    for has_own_url in [true, false] {
+        let tiers = Tiers::with_history();
+        let (outdated, mut history) = create_outdated_copy(&tiers);
+        let exchange = || {
+            has_own_url.then(|| exchange_directories(outdated.path(), &tiers.get_archive_path()))
+        };
+        exchange();
+        let other_url = (!has_own_url).then(|| format!("file://{}", outdated.path().display()));
+        let options = tiers.change_options(|it| it.url = other_url.unwrap_or(tiers.get_url()));
+        assert_no_eviction(&tiers, &mut tiers.open(options), &mut history);
+
+        exchange();
+        let segment_count = count_local_segments(&tiers);
+        let node = tiers.open(tiers.build_options());
+        wait_until("eviction continues without a peer", || {
+            count_local_segments(&tiers) + 5 < segment_count
+                && get_status(&node).damaged_file_count == 0
+        });
+        history.assert_matches(&node.storage.ledger);
+    }
+}
+
+#[test]
+fn a_node_evicts_nothing_to_an_outdated_copy_that_follows_an_outage() {
+    let tiers = Tiers::with_history();
+    let (outdated, mut history) = create_outdated_copy(&tiers);
+    let mut node = tiers.open(tiers.build_options());
+    append_blocks(&mut node, &mut history);
+    wait_until("the node has evicted all that it may", || {
+        let status = get_status(&node);
+        status.evicted_file_total > 0 && status.backlog_bytes == 0
+    });
+    tiers.store.set_hook(|_, _| Response::Error("connection refused"));
+    wait_until("the outage is noticed", || get_status(&node).unreachable_since.is_some());
+    exchange_directories(outdated.path(), &tiers.get_archive_path());
+    tiers.store.set_hook(|_, _| Response::Normal);
+    assert_no_eviction(&tiers, &mut node, &mut history);
+}
+
+#[test]
+fn eviction_continues_once_peers_have_supplied_the_segments_that_the_archive_lacks() {
+    let tiers = Tiers::with_history();
+    let (outdated, mut history) = create_outdated_copy(&tiers);
+    exchange_directories(outdated.path(), &tiers.get_archive_path());
+    let mut node = tiers.open(tiers.build_options());
+    let name = format!("log/{:010}.segment", node.storage.ledger.get_log_end().segment);
+    assert_no_eviction(&tiers, &mut node, &mut history);
+    wait_until("a later segment is evicted", || {
+        node.repair_from(&history);
+        !tiers.get_data_path(&name).exists()
+    });
+    history.assert_matches(&node.storage.ledger);
+}
+
+/// Gives the archive the objects with which releases 0.3.0 to 0.7.0 recognized it.
+fn replace_owner_with_marker(tiers: &Tiers) {
+    let path = tiers.get_archive_path();
+    fs::remove_file(path.join(OWNER_OBJECT)).unwrap();
+    fs::copy(path.join("ledger-id"), tiers.get_object_path("ledger-id")).unwrap();
+}
+
+#[test]
+fn the_archive_of_an_earlier_release_gets_its_owner_object_and_keeps_its_instance_id() {
+    for has_instance_id in [true, false] {
+        let (tiers, mut history) = (Tiers::with_history(), HISTORY.clone());
+        let owner_path = tiers.get_archive_path().join(OWNER_OBJECT);
+        let owner_text = fs::read(&owner_path).unwrap();
+        replace_owner_with_marker(&tiers);
+        if !has_instance_id {
+            fs::remove_file(tiers.get_archive_path().join("instance-id")).unwrap();
+        }
+        let mut node = tiers.open(tiers.build_options());
+        let name = format!("log/{:010}.segment", node.storage.ledger.get_log_end().segment);
+        append_blocks(&mut node, &mut history);
+        tiers.wait_until_evicted(&[&name]);
+        assert_eq!(fs::read(&owner_path).unwrap() == owner_text, has_instance_id);
+    }
+}
+
+#[test]
+fn a_node_reads_an_archive_without_its_owner_object_and_writes_nothing_there() {
+    let (tiers, mut history) = (Tiers::with_history(), HISTORY.clone());
+    fs::remove_file(tiers.get_archive_path().join(OWNER_OBJECT)).unwrap();
+    let mut node = tiers.open(tiers.build_options());
+    append_blocks(&mut node, &mut history);
+    wait_for_foreign_rounds(&node);
+    let status = get_status(&node);
+    assert_eq!((status.uploaded_file_total, status.evicted_file_total), (0, 0));
+    assert_eq!(status.archive_id, Some(Default::default()));
+    history.assert_matches(&node.storage.ledger);
+}
+
 #[test]
 fn a_directory_that_is_unmounted_during_an_upload_costs_no_segment() {
     let (tiers, mut history) = (Tiers::with_history(), HISTORY.clone());
@@ -49,9 +205,11 @@ fn a_directory_that_is_unmounted_during_an_upload_costs_no_segment() {
     tiers.store.set_hook(move |request, path| {
         if request == Request::Write && path.ends_with(".segment") && !target.exists() {
             fs::rename(&source, &target).unwrap();
-            // Another node, whose disk is empty, claims the mount point.
+            // Another node's operator has initialized the mount point.
             fs::create_dir(&source).unwrap();
-            fs::copy(target.join("ledger-id"), source.join("ledger-id")).unwrap();
+            for name in ["ledger-id", "instance-id"] {
+                fs::copy(target.join(name), source.join(name)).unwrap();
+            }
         }
         Response::Normal
     });
@@ -116,24 +274,6 @@ fn empty_local_files_give_way_to_their_objects() {
 }
 
 #[test]
-fn a_node_moves_nothing_to_an_outdated_copy_at_its_own_url() {
-    let (tiers, mut history) = (Tiers::with_history(), HISTORY.clone());
-    let outdated = copy_directory(&tiers.get_archive_path());
-    let mut node = tiers.open(tiers.build_options());
-    let name = format!("log/{:010}.segment", node.storage.ledger.get_log_end().segment);
-    append_blocks(&mut node, &mut history);
-    tiers.wait_until_evicted(&[&name]);
-    drop(node);
-
-    exchange_directories(outdated.path(), &tiers.get_archive_path());
-    let mut node = tiers.open(tiers.build_options());
-    append_blocks(&mut node, &mut history);
-    wait_for_foreign_rounds(&node);
-    let status = get_status(&node);
-    assert_eq!((status.uploaded_file_total, status.evicted_file_total), (0, 0));
-}
-
-#[test]
 fn a_rebuild_of_the_index_waits_for_an_unmounted_archive() {
     let tiers = Tiers::with_history();
     let (mount_point, unmounted) = (tiers.get_archive_path(), tiers.root.path().join("unmounted"));
@@ -150,123 +290,6 @@ fn a_rebuild_of_the_index_waits_for_an_unmounted_archive() {
         Response::Normal
     });
     HISTORY.assert_matches(&tiers.open(tiers.build_options()).storage.ledger);
-}
-
-#[test]
-fn no_archive_starts_in_an_unmounted_mount_point() {
-    for subdirectory in ["", "/ledger"] {
-        let (tiers, history) = (Tiers::new(), History::with_blocks(400));
-        history.write_to(&tiers.get_data_path(""), history.commits.len());
-        let mount_point = tiers.get_archive_path();
-        fs::create_dir(&mount_point).unwrap();
-        let node = tiers.open(tiers.change_options(|archive| archive.url += subdirectory));
-        let is_empty = || fs::read_dir(&mount_point).unwrap().next().is_none();
-        wait_until("several rounds end", || {
-            !is_empty() || get_status(&node).get_error_total(ArchiveFault::Foreign) > 5
-        });
-        assert!(is_empty());
-
-        fs::create_dir(mount_point.join("lost+found")).unwrap();
-        tiers.wait_until_evicted(&[SEGMENT]);
-    }
-}
-
-/// The other file system stands for a container's root, which does not outlive the container.
-#[test]
-fn no_archive_directory_is_created_on_another_file_system() {
-    use std::os::unix::fs::MetadataExt;
-    let (tiers, history) = (Tiers::new(), History::with_blocks(400));
-    history.write_to(&tiers.get_data_path(""), history.commits.len());
-    let get_device = |path: &Path| fs::metadata(path).unwrap().dev();
-    let mut roots = ["/dev/shm", env!("CARGO_TARGET_TMPDIR")].map(Path::new).into_iter();
-    let root = roots.find(|root| get_device(root) != get_device(tiers.root.path())).unwrap();
-    let parent = tempfile::tempdir_in(root).unwrap();
-    fs::create_dir(parent.path().join("archive")).unwrap();
-    let directory = parent.path().join("archvie");
-    let url = format!("file://{}", directory.display());
-    let node = tiers.open(tiers.change_options(|archive| archive.url = url));
-    wait_until("several rounds end", || {
-        directory.exists() || get_status(&node).get_error_total(ArchiveFault::Foreign) > 5
-    });
-    assert!(!directory.exists());
-
-    fs::create_dir_all(directory.join("lost+found")).unwrap();
-    tiers.wait_until_evicted(&[SEGMENT]);
-}
-
-/// Opens a node with an S3 URL whose objects are files in `server_directory`.
-fn open_with_bucket(tiers: &Tiers, server_directory: &Path) -> TestNode {
-    let store = object_store::local::LocalFileSystem::new_with_prefix(server_directory).unwrap();
-    tiers.open(tiers.change_options(|archive| {
-        archive.url = "s3://ledger/archive".into();
-        archive.store = Some(Arc::new(store));
-    }))
-}
-
-/// Waits until a node has created the object, and makes it old enough to be reported.
-fn backdate_instance_id(server_directory: &Path) {
-    let path = server_directory.join("archive/instance-id");
-    wait_until("the instance ID exists", || path.exists());
-    File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-}
-
-/// Another node of the bucket may still report the earlier one.
-#[test]
-fn the_replacement_of_a_deleted_instance_id_in_a_bucket_is_not_reported_while_it_is_new() {
-    let (tiers, server) = (Tiers::new(), tempfile::tempdir().unwrap());
-    let mut node = open_with_bucket(&tiers, server.path());
-    super::backups::commit_missing_blocks(&mut node, &History::with_blocks(400));
-    tiers.wait_until_evicted(&[SEGMENT]);
-    backdate_instance_id(server.path());
-    wait_until("the instance ID is read", || get_status(&node).instance_id.is_some());
-    let path = server.path().join("archive/instance-id");
-    fs::remove_file(&path).unwrap();
-    wait_until("the object is created again", || path.exists());
-    assert_eq!(node.storage.ledger.read_archive_instance_id(), None);
-    wait_until("the status has no instance ID", || get_status(&node).instance_id.is_none());
-}
-
-/// A reported ID expires, so its reads must not depend on the duration of a round.
-#[test]
-fn the_instance_id_is_refreshed_during_a_blocked_upload() {
-    let (tiers, history) = (Tiers::new(), History::with_blocks(400));
-    history.write_to(&tiers.get_data_path(""), history.commits.len());
-    let (sender, blocked_requests) = crossbeam_channel::unbounded();
-    tiers.store.set_hook(move |_, path| {
-        if !path.ends_with(".segment") {
-            return Response::Normal;
-        }
-        sender.send(()).ok();
-        Response::Hang
-    });
-    let node = tiers.open(tiers.change_options(|it| it.timeout = Duration::from_secs(3600)));
-    wait_until("an upload blocks", || !blocked_requests.is_empty());
-    assert_eq!(get_status(&node).instance_id, None);
-    backdate_instance_id(tiers.root.path());
-    wait_until("the instance ID is read", || get_status(&node).instance_id.is_some());
-    let id_path = tiers.get_archive_path().join("instance-id");
-    // The ID excludes the file's final newline.
-    let expected_id =
-        nuvale_types::Digest::hash_parts(&[fs::read(&id_path).unwrap().trim_ascii_end()]);
-    assert_eq!(get_status(&node).instance_id.unwrap().1, expected_id);
-    fs::remove_file(id_path).unwrap();
-    wait_until("the status has no instance ID", || get_status(&node).instance_id.is_none());
-    assert_eq!(blocked_requests.len(), 1);
-}
-
-#[test]
-fn nodes_with_one_url_have_one_instance_id_exactly_if_they_share_the_store() {
-    let stores = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let [first, shared, separate] = [0, 0, 1].map(|store_index| {
-        let tiers = Tiers::new();
-        let node = open_with_bucket(&tiers, stores[store_index].path());
-        backdate_instance_id(stores[store_index].path());
-        wait_until("the node has an instance ID", || get_status(&node).instance_id.is_some());
-        get_status(&node).instance_id.unwrap()
-    });
-    assert_eq!(first, shared);
-    assert_eq!(first.0, separate.0);
-    assert_ne!(first.1, separate.1);
 }
 
 /// Keeps every file local, and returns the names of the archived segments.
@@ -304,34 +327,6 @@ fn the_newest_segments_are_restored_from_local_files() {
 }
 
 #[test]
-fn a_recent_outdated_copy_is_refused_although_all_that_it_lacks_is_local() {
-    let (tiers, mut history) = (Tiers::new(), History::with_blocks(400));
-    upload_history(&tiers, &history);
-    let outdated = copy_directory(&tiers.get_archive_path());
-    history.add_blocks(200);
-    upload_history(&tiers, &history);
-    exchange_directories(outdated.path(), &tiers.get_archive_path());
-    let node = tiers.open(tiers.build_options());
-    wait_for_foreign_rounds(&node);
-    let status = get_status(&node);
-    assert_eq!((status.uploaded_file_total, status.evicted_file_total), (0, 0));
-}
-
-#[test]
-fn a_copy_with_the_upload_records_is_refused_if_it_lacks_an_evicted_segment() {
-    let tiers = Tiers::with_history();
-    let mut history = HISTORY.clone();
-    history.add_blocks(200);
-    let names = upload_history(&tiers, &history);
-    let evicted_index = names.iter().rposition(|name| !tiers.get_data_path(name).exists());
-    remove_objects(&tiers, &names[evicted_index.unwrap()..]);
-    let node = tiers.open(tiers.build_options());
-    wait_for_foreign_rounds(&node);
-    let status = get_status(&node);
-    assert_eq!((status.uploaded_file_total, status.evicted_file_total), (0, 0));
-}
-
-#[test]
 fn a_node_without_archiving_forgets_the_damage_of_an_unmounted_directory() {
     let tiers = Tiers::with_history();
     // The rest of the prefix stays, so the segments count as missing.
@@ -343,20 +338,4 @@ fn a_node_without_archiving_forgets_the_damage_of_an_unmounted_directory() {
     assert!(get_status(&node).damaged_file_count > 0);
     fs::rename(unmounted, mount_point).unwrap();
     wait_until("no damage is left", || get_status(&node).damaged_file_count == 0);
-}
-
-#[test]
-fn a_challenge_distinguishes_separate_stores_with_equal_names() {
-    let stores = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let [first, shared, separate] = [0, 0, 1].map(|store_index| {
-        let tiers = Tiers::new();
-        let mut node = open_with_bucket(&tiers, stores[store_index].path());
-        backdate_instance_id(stores[store_index].path());
-        super::backups::commit_missing_blocks(&mut node, &History::with_blocks(400));
-        tiers.wait_until_evicted(&[SEGMENT]);
-        let ledger = &node.storage.ledger;
-        (ledger.find_archive_id().unwrap(), ledger.read_archive_instance_id())
-    });
-    assert_eq!(nuvale_types::count_independent_copies([first, shared]), 1);
-    assert_eq!(nuvale_types::count_independent_copies([first, shared, separate]), 2);
 }

@@ -154,42 +154,36 @@ fn open_with_blocked_upload(tiers: &Tiers) -> (TestNode, crossbeam_channel::Rece
 }
 
 #[test]
-fn a_readable_archive_without_its_marker_is_reachable_while_the_archiver_is_busy() {
+fn a_readable_archive_without_its_owner_object_is_reachable_while_the_archiver_is_busy() {
     let tiers = Tiers::new();
     let (node, _) = open_with_blocked_upload(&tiers);
-    fs::remove_file(tiers.get_object_path("ledger-id")).unwrap();
-    let (sender, marker_requests) = crossbeam_channel::unbounded();
+    fs::remove_file(tiers.get_archive_path().join(OWNER_OBJECT)).unwrap();
+    let (sender, owner_requests) = crossbeam_channel::unbounded();
     tiers.store.set_hook(move |_, path| {
-        if path.ends_with("ledger-id") {
+        if path.ends_with(OWNER_OBJECT) {
             sender.send(()).ok();
         }
         Response::Normal
     });
-    wait_until("a check starts", || !marker_requests.is_empty());
-    wait_until("the next check starts", || marker_requests.len() > 1);
+    wait_until("a check starts", || !owner_requests.is_empty());
+    wait_until("the next check starts", || owner_requests.len() > 1);
     assert_eq!(get_status(&node).unreachable_since, None);
 }
 
 #[test]
-fn a_listing_finds_a_missing_object_in_an_archive_without_its_marker() {
+fn a_listing_finds_a_missing_object_in_an_archive_without_its_owner_object() {
     let tiers = Tiers::with_history();
-    for name in [SEGMENT, "ledger-id"] {
-        fs::remove_file(tiers.get_object_path(name)).unwrap();
-    }
-    // The archiver cannot write the marker again.
-    tiers.store.set_hook(|request, _| match request {
-        Request::Write => Response::Hang,
-        _ => Response::Normal,
-    });
+    fs::remove_file(tiers.get_object_path(SEGMENT)).unwrap();
+    fs::remove_file(tiers.get_archive_path().join(OWNER_OBJECT)).unwrap();
     let node = tiers.open(tiers.change_options(|it| it.min_listing_pause = it.retry_interval));
     wait_until("the segment counts", || get_status(&node).damaged_file_count > 0);
 }
 
 #[test]
-fn a_node_without_archiving_drops_a_lost_snapshot_also_without_the_marker() {
+fn a_node_without_archiving_drops_a_lost_snapshot_also_without_the_owner_object() {
     let tiers = Tiers::with_history();
     fs::remove_dir_all(tiers.get_object_path("snapshots")).unwrap();
-    fs::remove_file(tiers.get_object_path("ledger-id")).unwrap();
+    fs::remove_file(tiers.get_archive_path().join(OWNER_OBJECT)).unwrap();
     let read_manifest = || fs::read(tiers.get_data_path("archive.manifest")).unwrap();
     let node = tiers.open(build_options());
     let initial_manifest = read_manifest();
@@ -282,7 +276,7 @@ fn a_restart_keeps_an_outage_that_was_found_while_the_archiver_was_busy() {
     drop(node);
 
     // No round of the next process ends.
-    tiers.store.set_hook(|_, path| match path.ends_with("ledger-id") {
+    tiers.store.set_hook(|_, path| match path.ends_with(OWNER_OBJECT) {
         true => Response::Hang,
         false => Response::Normal,
     });

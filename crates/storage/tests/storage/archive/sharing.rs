@@ -1,101 +1,88 @@
-//! Nodes that share an archive, and identify it at different times.
+//! How many copies the archives of several nodes are.
 
-use std::time::{SystemTime, UNIX_EPOCH};
-
-use nuvale_types::count_independent_copies;
+use nuvale_types::{ArchiveId, count_independent_copies};
+use object_store::local::LocalFileSystem;
 
 use super::*;
 
-pub fn set_modification_time(path: &Path, time: SystemTime) {
-    wait_until(&format!("{} exists", path.display()), || path.exists());
-    File::open(path).unwrap().set_modified(time).unwrap();
-}
-
-pub fn wait_for_instance_id_reads(tiers: &Tiers) {
-    let (sender, id_requests) = crossbeam_channel::unbounded();
-    tiers.store.set_hook(move |_, path| {
-        path.ends_with("instance-id").then(|| sender.send(()));
-        Response::Normal
-    });
-    wait_until("the archiver has run several rounds", || id_requests.len() > 6);
-}
-
-/// The count that health derives from the statuses of `nodes`.
-pub fn count_copies(nodes: &[TestNode; 2]) -> usize {
-    count_independent_copies(nodes.iter().map(get_status).map(|it| (it.archive_id, it.instance_id)))
-}
-
-/// Opens two nodes that archive to `directory`, whose URL starts with `url_prefix`, and count as one copy.
-/// The first node's archiver then blocks at the start of a round, which simulates the pause between rounds.
-pub fn open_nodes_with_shared_archive(
-    tiers: &[Tiers; 2],
-    url_prefix: &str,
-    directory: &Path,
-) -> [TestNode; 2] {
-    let history = History::with_blocks(400);
-    let nodes = tiers.each_ref().map(|tiers| {
-        history.write_to(&tiers.get_data_path(""), history.commits.len());
-        let url = format!("{url_prefix}{}", directory.display());
-        let node = tiers.open(tiers.change_options(|archive| archive.url = url));
-        tiers.wait_until_evicted(&[SEGMENT]);
-        set_modification_time(&directory.join("instance-id"), UNIX_EPOCH);
-        wait_until("the node has both IDs and no backlog", || {
-            let status = get_status(&node);
-            status.archive_id.is_some() && status.instance_id.is_some() && status.backlog_bytes == 0
-        });
-        node
-    });
-    let (sender, blocked_reads) = crossbeam_channel::unbounded();
-    tiers[0].store.set_hook(move |_, path| {
-        if !path.ends_with("instance-id") {
-            return Response::Normal;
+/// The node has evicted files to `directory`. For an S3 URL, that simulates the server.
+fn open_node(tiers: &Tiers, node_name: &str, url: Option<&str>, directory: &Path) -> TestNode {
+    let options = tiers.change_options(|archive| {
+        archive.node_name = node_name.into();
+        archive.url = url.map_or(format!("file://{}", directory.display()), String::from);
+        if url.is_some() {
+            archive.store = Some(Arc::new(LocalFileSystem::new_with_prefix(directory).unwrap()));
         }
-        sender.send(()).ok();
-        Response::Hang
+        initialize_archive(build_genesis().ledger_id(), archive).unwrap();
     });
-    wait_until("the first node's archiver blocks", || !blocked_reads.is_empty());
-    assert_eq!(count_copies(&nodes), 1);
-    nodes
+    let mut node = tiers.open(options);
+    super::backups::commit_missing_blocks(&mut node, &History::with_blocks(400));
+    tiers.wait_until_evicted(&[SEGMENT]);
+    node
 }
 
-/// A directory's ID is its lowest prefix name, which each node lists at its own time.
+fn get_archive_id(node: &TestNode) -> Option<ArchiveId> {
+    let archive_id = node.storage.ledger.find_archive_id().unwrap();
+    assert_eq!(get_status(node).archive_id, archive_id);
+    archive_id
+}
+
 #[test]
-fn a_shared_directory_counts_once_after_its_lowest_prefix_is_deleted() {
+fn nodes_count_once_exactly_if_they_share_a_directory_or_a_server() {
+    for url in [None, Some("s3://ledger/archive")] {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let link_path = directories[1].path().join("link");
+        std::os::unix::fs::symlink(directories[0].path(), &link_path).unwrap();
+        let [first, shared, separate] = [directories[0].path(), &link_path, directories[1].path()]
+            .map(|path| get_archive_id(&open_node(&Tiers::new(), "node-0", url, path)));
+        assert_eq!(count_independent_copies([first, shared]), 1);
+        assert_eq!(count_independent_copies([first, shared, separate]), 2);
+    }
+}
+
+#[test]
+fn prefixes_of_one_bucket_count_once() {
+    let server = tempfile::tempdir().unwrap();
+    let archive_ids = ["s3://ledger/0", "s3://ledger/1"]
+        .map(|url| get_archive_id(&open_node(&Tiers::new(), "node-0", Some(url), server.path())));
+    assert_eq!(count_independent_copies(archive_ids), 1);
+}
+
+/// The first node's requests hang, so it reports what it has read before each change.
+#[test]
+fn a_shared_directory_counts_once_after_its_lowest_prefix_and_its_instance_id_change() {
     let (tiers, directory) = ([(); 2].map(|()| Tiers::new()), tempfile::tempdir().unwrap());
-    let lowest_prefix = directory.path().join("node-0-0000000000000000");
-    fs::create_dir(&lowest_prefix).unwrap();
-    let nodes = open_nodes_with_shared_archive(&tiers, "file://", directory.path());
-    fs::remove_dir(lowest_prefix).unwrap();
-    let archive_id = nodes[1].storage.ledger.find_archive_id().unwrap();
-    wait_until("the second node has listed the directory", || {
-        get_status(&nodes[1]).archive_id == archive_id
+    let first = open_node(&tiers[0], "node-0", None, directory.path());
+    let second = open_node(&tiers[1], "node-1", None, directory.path());
+    tiers[0].store.set_hook(|_, _| Response::Hang);
+    let count_copies =
+        |second| count_independent_copies([&first, second].map(|it| get_status(it).archive_id));
+    let id_path = directory.path().join("instance-id");
+    fs::create_dir(directory.path().join("node-0-0000000000000000")).unwrap();
+    fs::remove_file(&id_path).unwrap();
+    wait_for_fault(&second, ArchiveFault::Foreign);
+    assert_eq!(count_copies(&second), 1);
+
+    create_archive(directory.path(), "node-1");
+    wait_until("the outage ends", || get_status(&second).unreachable_since.is_none());
+    assert_eq!(get_archive_id(&second), get_status(&first).archive_id);
+
+    fs::write(id_path, "replaced").unwrap();
+    wait_until("the archive is unidentified", || {
+        get_status(&second).archive_id == Some(ArchiveId::default())
     });
-    assert_eq!(count_copies(&nodes), 1);
-}
-
-/// A directory simulates the server. With its clock 3 minutes behind, a new object is reported at once.
-#[test]
-fn a_shared_bucket_with_a_clock_offset_counts_once_after_its_instance_id_is_deleted() {
-    let (tiers, directory) = ([(); 2].map(|()| Tiers::new()), tempfile::tempdir().unwrap());
-    let nodes = open_nodes_with_shared_archive(&tiers, "s3://ledger", directory.path());
-    let id_path = directory.path().join("instance-id");
-    fs::remove_file(&id_path).unwrap();
-    set_modification_time(&id_path, SystemTime::now() - Duration::from_secs(180));
-    wait_for_instance_id_reads(&tiers[1]);
-    assert_eq!(count_copies(&nodes), 1);
+    assert_eq!(count_copies(&second), 1);
 }
 
 #[test]
-fn a_shared_bucket_with_a_clock_offset_and_a_new_instance_id_counts_once_after_a_restart() {
-    let (tiers, directory) = ([(); 2].map(|()| Tiers::new()), tempfile::tempdir().unwrap());
-    let [first, second] = open_nodes_with_shared_archive(&tiers, "s3://ledger", directory.path());
-    wait_for_instance_id_reads(&tiers[1]);
-    drop(second);
-    let id_path = directory.path().join("instance-id");
-    fs::remove_file(&id_path).unwrap();
-    let url = format!("s3://ledger{}", directory.path().display());
-    let second = tiers[1].open(tiers[1].change_options(|archive| archive.url = url));
-    set_modification_time(&id_path, UNIX_EPOCH);
-    wait_for_instance_id_reads(&tiers[1]);
-    assert_eq!(count_copies(&[first, second]), 1);
+fn a_copy_of_a_shared_directory_counts_separately_once_it_is_initialized_anew() {
+    let tiers = Tiers::with_history();
+    let original = get_archive_id(&open_node(&tiers, "node-0", None, &tiers.get_archive_path()));
+    let copy = copy_directory(&tiers.get_archive_path());
+    let get_copy_id = || get_archive_id(&open_node(&tiers, "node-0", None, copy.path()));
+    assert_eq!(count_independent_copies([original, get_copy_id()]), 1);
+    for name in ["instance-id", OWNER_OBJECT] {
+        fs::remove_file(copy.path().join(name)).unwrap();
+    }
+    assert_eq!(count_independent_copies([original, get_copy_id()]), 2);
 }

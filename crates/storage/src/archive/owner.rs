@@ -1,0 +1,224 @@
+//! Tells a location that an operator has initialized for this node from whatever else a URL can name: a
+//! typo, another node's archive, or the mount point of an unmounted directory.
+//!
+//! [`initialize_archive`] writes a random *instance ID*, and the node's *owner object*, which names the
+//! ledger, the node and that ID. The archiver checks both after each transfer, before it records, deletes
+//! or restores anything.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use nuvale_types::{ArchiveId, Digest, LedgerId, generate_random_bytes};
+use object_store::PutMode;
+
+use super::bucket::Bucket;
+use super::{Archive, ArchiveError, ArchiveFault, ArchiveOptions, ArchiveWriter, Branch};
+use crate::file_id::{FileId, LOG_DIRECTORY};
+use crate::layout::LogPart;
+use crate::{StorageError, file};
+
+/// Releases up to 0.7.0 also wrote it below a log's prefix, as the *marker* of their own archive.
+const LEDGER_ID_OBJECT: &str = "ledger-id";
+const INSTANCE_ID_OBJECT: &str = "instance-id";
+const OWNER_SUFFIX: &str = ".owner";
+const MAX_TEXT_BYTES: u64 = 256;
+
+#[derive(Clone)]
+pub(super) struct Owner {
+    pub ledger_id: LedgerId,
+    pub node_name: String,
+}
+
+impl Owner {
+    fn get_object_name(&self) -> String {
+        format!("{}{OWNER_SUFFIX}", self.node_name)
+    }
+
+    fn format_object(&self, instance_id: &str) -> String {
+        format!("{} {} {instance_id}", self.ledger_id, self.node_name)
+    }
+}
+
+/// Whether `name`, directly below a URL, is an object of this module and so no prefix of a log.
+pub(super) fn is_ownership_object(name: &str) -> bool {
+    [LEDGER_ID_OBJECT, INSTANCE_ID_OBJECT].contains(&name) || name.ends_with(OWNER_SUFFIX)
+}
+
+/// Lets the node of `options` archive the ledger at their URL, and returns the instance ID there. It can be
+/// repeated. A directory must exist, so that none is created below an unmounted mount point.
+pub fn initialize_archive(
+    ledger_id: LedgerId,
+    options: &ArchiveOptions,
+) -> Result<String, ArchiveError> {
+    let bucket = Bucket::new(&options.url, options.timeout, options.store.clone())?;
+    if bucket.find_directory().is_some_and(|directory| !directory.is_dir()) {
+        let detail = "no such directory: mount its file system, or create it";
+        return Err(bucket.build_error(ArchiveFault::Misconfigured, "", detail));
+    }
+    let (owned, owner) =
+        (bucket.clone(), Owner { ledger_id, node_name: options.node_name.clone() });
+    bucket.spawn_request(async move { owned.write_owner(&owner).await }).wait_for_result()
+}
+
+impl Bucket {
+    async fn find_text(&self, name: &str) -> Result<Option<String>, ArchiveError> {
+        let bytes = self.find_object(name, MAX_TEXT_BYTES).await?;
+        let text = bytes.map(|bytes| String::from_utf8_lossy(&bytes).trim().to_owned());
+        Ok(text.filter(|text| !text.is_empty()))
+    }
+
+    async fn put_text(&self, name: &str, text: &str, mode: PutMode) -> Result<(), ArchiveError> {
+        let (store, path) = (self.get_store()?, self.get_path(name));
+        let request = store.put_opts(&path, format!("{text}\n").into(), mode.into());
+        self.run_request(name, request).await.map(drop)
+    }
+
+    /// Writes `text` unless the object exists, and returns the object's text.
+    async fn create_text(&self, name: &str, text: String) -> Result<String, ArchiveError> {
+        for mode in [PutMode::Create, PutMode::Overwrite] {
+            if let Some(existing) = self.find_text(name).await? {
+                return Ok(existing);
+            }
+            // Some stores refuse a conditional write. The loser of a race then finds its archive foreign.
+            let is_conditional = mode == PutMode::Create;
+            match self.put_text(name, &text, mode).await {
+                Err(error) if is_conditional && error.fault != ArchiveFault::Slow => {}
+                result => return result.map(|()| text),
+            }
+        }
+        unreachable!("the last mode returns")
+    }
+
+    async fn write_owner(&self, owner: &Owner) -> Result<String, ArchiveError> {
+        let expected = owner.ledger_id.to_string();
+        let actual = self.create_text(LEDGER_ID_OBJECT, expected.clone()).await?;
+        if actual != expected {
+            let detail = format!("it holds ledger {actual:?}, expected {expected:?}");
+            return Err(self.build_error(ArchiveFault::Foreign, "", detail));
+        }
+        let instance_id = match self.find_text(INSTANCE_ID_OBJECT).await? {
+            Some(instance_id) => instance_id,
+            None => self.create_text(INSTANCE_ID_OBJECT, self.select_instance_id().await?).await?,
+        };
+        let (name, text) = (owner.get_object_name(), owner.format_object(&instance_id));
+        if self.find_text(&name).await?.as_ref() != Some(&text) {
+            self.put_text(&name, &text, PutMode::Overwrite).await?;
+        }
+        Ok(instance_id)
+    }
+
+    /// A deleted instance ID keeps its value while an owner object names it, because that node reports it.
+    async fn select_instance_id(&self) -> Result<String, ArchiveError> {
+        let names = self.list_children("", Duration::ZERO).await?;
+        for name in names.iter().filter(|name| name.ends_with(OWNER_SUFFIX)) {
+            let text = self.find_text(name).await?.unwrap_or_default();
+            if let Some(instance_id) = text.splitn(3, ' ').nth(2) {
+                return Ok(instance_id.into());
+            }
+        }
+        Ok(format!("{:032x}", u128::from_le_bytes(generate_random_bytes())))
+    }
+
+    fn build_archive_id(&self, instance_id: Option<&str>) -> ArchiveId {
+        let hash_text = |text: &str| Digest::hash_parts(&[text.as_bytes()]);
+        let bucket_and_url = (self.find_directory().is_none())
+            .then(|| (hash_text(&self.describe_s3_bucket()), hash_text(&self.get_url(""))));
+        ArchiveId { instance_id: instance_id.map(hash_text), bucket_and_url }
+    }
+}
+
+impl Archive {
+    /// Fails unless the URL is initialized for this node now.
+    pub fn check_owner(self: &Arc<Self>) -> Result<ArchiveId, ArchiveError> {
+        let archive = self.clone();
+        let request = self.bucket.spawn_request(async move { archive.fetch_archive_id().await });
+        request.wait_for_result().inspect_err(|error| self.count_error(error))
+    }
+
+    /// Like [`Self::check_owner`]. An archive that has only the marker of an earlier release is unidentified.
+    pub(super) async fn fetch_archive_id(&self) -> Result<ArchiveId, ArchiveError> {
+        let result = self.compare_owner_object().await;
+        *self.owner_check_time.lock() = Instant::now();
+        match &result {
+            Ok(archive_id) => self.status.lock().archive_id = Some(*archive_id),
+            // The node's own transfers can cause these.
+            Err(error) if matches!(error.fault, ArchiveFault::Slow | ArchiveFault::Throttled) => {}
+            Err(_) => drop(self.failed_owner_check_count.fetch_add(1, Ordering::Relaxed)),
+        }
+        result
+    }
+
+    async fn compare_owner_object(&self) -> Result<ArchiveId, ArchiveError> {
+        let (bucket, owner) = (&self.bucket, self.get_owner());
+        let name = owner.get_object_name();
+        let (text, instance_id) =
+            tokio::try_join!(bucket.find_text(&name), bucket.find_text(INSTANCE_ID_OBJECT))?;
+        if text.is_some() && text == instance_id.as_ref().map(|id| owner.format_object(id)) {
+            return Ok(bucket.build_archive_id(instance_id.as_deref()));
+        }
+        if instance_id.is_some() {
+            // Nodes that share the location may report that ID, which is not the last one of this node.
+            self.status.lock().archive_id = None;
+        }
+        let marker_name = format!("{}/{LEDGER_ID_OBJECT}", self.copy_name);
+        let cause = match (text, instance_id) {
+            (None, _) if self.has_segments() && bucket.find_text(&marker_name).await?.is_some() => {
+                return Ok(ArchiveId::default());
+            }
+            (None, _) => format!("it has no {name}"),
+            (_, None) => format!("it has no {INSTANCE_ID_OBJECT}"),
+            _ => format!("{name} is for another ledger, node or {INSTANCE_ID_OBJECT}"),
+        };
+        let advice =
+            "check that the URL is correct and mounted, and then run `nuvale archive init`";
+        Err(bucket.build_error(ArchiveFault::Foreign, "", format!("{cause}: {advice}")))
+    }
+
+    fn get_owner(&self) -> &Owner {
+        self.owner.as_ref().expect("a manifest has an owner")
+    }
+}
+
+impl ArchiveWriter {
+    /// Like [`Archive::check_owner`]. Saves a new URL, and initializes the archive of an earlier release.
+    pub fn confirm_ownership(&mut self) -> Result<(), StorageError> {
+        let archive = &self.archive;
+        if self.run_request(archive.fetch_archive_id())?.instance_id.is_none() {
+            self.run_request(archive.bucket.write_owner(archive.get_owner()))?;
+            self.run_request(archive.fetch_archive_id())?;
+        }
+        self.check_prefix()?;
+        if self.manifest().url != self.url {
+            let url = self.url.clone();
+            self.update_manifest(|manifest| manifest.url = url)?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the URL lacks the whole log although some of it is evicted, as after an initialization of an
+    /// empty mount point. The node would otherwise start to restore every file there.
+    fn check_prefix(&self) -> Result<(), StorageError> {
+        let (Archive { bucket, copy_name, .. }, first) = (&*self.archive, FileId::Segment(0));
+        let path = LogPart::split_copy_name(copy_name)
+            .1
+            .get_path(&self.data_directory, &first.to_string());
+        let Some(branch) = self.manifest().files.find_branch(first) else { return Ok(()) };
+        if file::is_present(&path)? {
+            return Ok(());
+        }
+        let [_, tags_name] = self.archive.get_object_names(first, branch);
+        let is_log = |name: &String| name == LOG_DIRECTORY || Branch::parse_name(name).is_some();
+        Ok(self.run_request(async {
+            // The listing is the more expensive request.
+            if matches!(bucket.find_object(&tags_name, 1).await, Ok(Some(_)))
+                || bucket.list_children(copy_name, Duration::ZERO).await?.iter().any(is_log)
+            {
+                return Ok(());
+            }
+            let detail =
+                "it has none of the archived segments: is it mounted, and still at this URL?";
+            Err(bucket.build_error(ArchiveFault::Foreign, copy_name, detail))
+        })?)
+    }
+}
