@@ -8,7 +8,9 @@ from pathlib import Path
 
 from .checker import check_record, fetch_final_ledger
 from .cli import Cli, CommandError
-from .encoding import InvalidError, parse_json
+from .documents import verify_file
+from .encoding import InvalidError
+from .lists import describe_indexes
 from .record import read_record
 from .sampler import Sampler
 from .verifier import Verifier, load_verifier
@@ -20,7 +22,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--binary", type=Path, default="nuvale")
     commands = parser.add_subparsers(required=True)
 
-    verify = commands.add_parser("verify", help="verify receipts and evidence, one per line")
+    verify = commands.add_parser("verify", help="verify receipts, reads and evidence, one per line")
     verify.add_argument("file", type=Path)
     verify.set_defaults(run=run_verify)
 
@@ -49,11 +51,13 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def run_verify(arguments: argparse.Namespace, _: Cli, verifier: Verifier) -> int:
-    lines = [line for line in arguments.file.read_bytes().splitlines() if line.strip()]
-    for line in lines:
-        verifier.verify_document(parse_json(line))
-    print(f"{len(lines)} lines verify")
-    return 0 if lines else 1
+    summary = verify_file(verifier, arguments.file.read_bytes())
+    print(f"{summary.line_count} lines verify")
+    if summary.hash_only_count:
+        print(f"not proved: the content of {summary.hash_only_count} leaves with only a leaf_hash")
+    for stream, first, last in summary.gaps:
+        print(f"not proved: the missing {describe_indexes(stream)} {first} to {last}")
+    return 0 if summary.line_count else 1
 
 
 def run_sample(arguments: argparse.Namespace, cli: Cli, verifier: Verifier) -> int:

@@ -39,6 +39,36 @@ def verify_inclusion(leaf_hash: bytes, position: int, proof: list[str], checkpoi
     require(node == DIGEST(checkpoint["root"]), f"position {position} is not in {checkpoint}")
 
 
+def verify_range(start: int, leaf_hashes: list[bytes], proof: list[str], checkpoint: Json) -> None:
+    """Verifies the range proof, from size 0, of the run of `leaf_hashes` at position `start`."""
+    end, size = start + len(leaf_hashes), checkpoint["size"]
+    require(end <= size, f"position {end - 1} is outside {checkpoint}")
+    left_sizes, right_sizes = list_cover_sizes(0, start), list_cover_sizes(end, size)
+    require(len(proof) == len(left_sizes) + len(right_sizes), "range_proof has a wrong length")
+    hashes = list(map(DIGEST, proof))
+    hashes[len(left_sizes) : len(left_sizes)] = leaf_hashes
+    sizes = left_sizes + [1] * len(leaf_hashes) + right_sizes
+    frontier: list[tuple[int, bytes]] = []
+    for subtree_size, node in zip(sizes, hashes, strict=True):
+        frontier.append((subtree_size, node))
+        while len(frontier) > 1 and frontier[-2][0] == frontier[-1][0]:
+            (left_size, left), (_, right) = frontier[-2:]
+            frontier[-2:] = [(2 * left_size, hash_children(left, right))]
+    root = frontier.pop()[1]
+    while frontier:
+        root = hash_children(frontier.pop()[1], root)
+    require(root == DIGEST(checkpoint["root"]), f"the leaves from {start} are not in {checkpoint}")
+
+
+def list_cover_sizes(start: int, end: int) -> list[int]:
+    sizes = []
+    while start < end:
+        largest_size = 1 << (end - start).bit_length() - 1
+        sizes.append(min(largest_size, start & -start or largest_size))
+        start += sizes[-1]
+    return sizes
+
+
 def build_levels(hashes: bytes) -> list[bytes]:
     """Returns the concatenated hashes of the perfect subtrees of each height over `hashes`."""
     levels = [hashes]

@@ -11,6 +11,7 @@ from ._asynchronous import AsyncClient, AsyncReader, AsyncStreamWriter
 from ._blocking import Client, Reader, StreamWriter
 from ._checkpoint import Checkpoint
 from ._native import VERSION, Cluster, Leaf, Receipt, write_receipts
+from ._verification import Gap, VerifiedLines
 from .errors import (
     CheckpointMismatchError,
     ConfigurationError,
@@ -37,6 +38,7 @@ __all__ = [
     "Cluster",
     "ConfigurationError",
     "ForkError",
+    "Gap",
     "IncompleteAppendError",
     "Leaf",
     "NuvaleError",
@@ -49,5 +51,6 @@ __all__ = [
     "StreamWriter",
     "UnavailableError",
     "VerificationError",
+    "VerifiedLines",
     "write_receipts",
 ]

@@ -8,6 +8,7 @@ from _typeshed import SupportsWrite
 from typing_extensions import Self, disjoint_base
 
 from ._checkpoint import Checkpoint
+from ._verification import VerifiedLines
 
 __all__ = [
     "VERSION",
@@ -45,7 +46,7 @@ class Cluster:
     def verify_receipt(self, line: str | bytes) -> Receipt:
         """Verifies one receipt offline and returns its content."""
 
-    def verify_lines(self, lines: Iterable[str | bytes]) -> int:
+    def verify_lines(self, lines: Iterable[str | bytes]) -> VerifiedLines:
         """Verifies receipts, evidence and proofs offline, and returns their count."""
 
 @final

@@ -3,7 +3,10 @@
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use nuvale_client::{FileVerifier, Line, Verdict, read_document_group, verify_receipt};
+use nuvale_client::{
+    FileVerifier, Gap, InvalidLine, Line, Verdict, VerdictTally, read_document_group,
+    verify_receipt,
+};
 use nuvale_types::EpochChain;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
@@ -44,25 +47,29 @@ impl Cluster {
     }
 
     /// Verifies lines of receipts, evidence and proofs offline, as `nuvale verify` does, and returns
-    /// their count. Raises `VerificationError` at the first invalid line, or if there is none.
-    fn verify_lines(&self, py: Python, lines: &Bound<PyAny>) -> PyResult<u64> {
+    /// their count with what they do not prove. Raises `VerificationError` at the first invalid line, or if there is none.
+    fn verify_lines<'py>(
+        &self,
+        py: Python<'py>,
+        lines: &Bound<PyAny>,
+    ) -> PyResult<Bound<'py, PyAny>> {
         if lines.is_instance_of::<PyString>() || lines.is_instance_of::<PyBytes>() {
             return Err(PyTypeError::new_err("expected an iterable of lines, such as a file"));
         }
         let mut lines = (1..).zip(lines.try_iter()?).map(|(number, line)| {
             PyResult::Ok(Line { number, content: Bytes::from_owner(line?.extract::<Text>()?) })
         });
-        let (mut verifier, mut line_count) = (FileVerifier::with_list_checks(), 0);
+        let (mut verifier, mut tally) = (FileVerifier::with_list_checks(), VerdictTally::default());
         while let Some(group) = read_document_group(&mut lines)? {
             let verify_group = |epochs: &mut _| verifier.verify_group(epochs, &group);
-            line_count += count_valid_lines(self.verify_with_epochs(py, verify_group)?)?;
+            record_verdicts(&mut tally, self.verify_with_epochs(py, verify_group)?)?;
             py.check_signals()?;
         }
-        line_count += count_valid_lines(verifier.finish_lists())?;
-        if line_count == 0 {
+        record_verdicts(&mut tally, verifier.finish_lists())?;
+        if tally.line_count == 0 {
             return Err(VerificationError::new_err("the input has no receipt, evidence or proof"));
         }
-        Ok(line_count)
+        build_verified_lines(py, &tally)
     }
 
     fn __repr__(&self) -> String {
@@ -92,12 +99,28 @@ impl Cluster {
 }
 
 /// Fails at the first invalid line.
-fn count_valid_lines(verdicts: impl IntoIterator<Item = Verdict>) -> PyResult<u64> {
-    let count_lines = |Verdict { line_number, document_count, result, .. }| match result {
-        Ok(_) => Ok(document_count),
-        Err(error) => Err(VerificationError::new_err(format!("line {line_number}: {error:#}"))),
+fn record_verdicts(tally: &mut VerdictTally, verdicts: Vec<Verdict>) -> PyResult<()> {
+    match verdicts.into_iter().find_map(|verdict| tally.record_verdict(verdict)) {
+        Some(InvalidLine { line_number, message }) => {
+            Err(VerificationError::new_err(format!("line {line_number}: {message}")))
+        }
+        None => Ok(()),
+    }
+}
+
+/// Returns a `nuvale.VerifiedLines`.
+fn build_verified_lines<'py>(py: Python<'py>, tally: &VerdictTally) -> PyResult<Bound<'py, PyAny>> {
+    let (module, omissions) = (py.import("nuvale._verification")?, tally.find_omissions());
+    let convert_gap = |Gap { member_id, stream_id, first, last }| {
+        module
+            .call_method1("Gap", (member_id.map(|id| id.0), stream_id.map(|id| id.0), first, last))
     };
-    verdicts.into_iter().map(count_lines).sum()
+    let gaps = omissions.gaps.into_iter().map(convert_gap).collect::<PyResult<Vec<_>>>()?;
+    let result = module.call_method1("VerifiedLines", (tally.line_count,))?;
+    result.setattr("hash_only_count", omissions.hash_only_count)?;
+    result.setattr("gap_count", omissions.gap_count)?;
+    result.setattr("gaps", gaps)?;
+    Ok(result)
 }
 
 /// JSON that is borrowed from Python.

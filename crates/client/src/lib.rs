@@ -56,9 +56,9 @@ pub use client::{Client, ClientOptions};
 pub use cluster::Cluster;
 pub use committed::CommittedEntry;
 pub use documents::{
-    CertifiedLine, FileVerifier, InvalidLine, LIST_END_MARKER, LIST_START_MARKER, Line, LineResult,
-    MAX_DOCUMENT_BYTES, ProvedFact, Verdict, VerdictTally, read_document_group, verify_lines,
-    verify_receipt,
+    CertifiedLine, FileVerifier, Gap, InvalidLine, Line, LineResult, ListPart, ListWriter,
+    MAX_DOCUMENT_BYTES, Omissions, ProvedFact, Verdict, VerdictTally, read_document_group,
+    verify_lines, verify_receipt,
 };
 pub use entry_limits::EntryLimits;
 pub use error::{AppendError, Error, NodeError, Rejection};

@@ -7,7 +7,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use nuvale_client::{CommittedEntry, LineReader, format_receipts};
+use nuvale_client::{CommittedEntry, LineReader, ListPart, format_receipts};
 use nuvale_types::encoding::base64_bytes;
 use nuvale_types::{Receipt, StreamId};
 use serde::Deserialize;
@@ -17,7 +17,7 @@ use crate::body::read_body;
 use crate::budget::Reservation;
 use crate::error::{ApiError, ErrorCode};
 use crate::request_log::{AppendSummary, RequestRecord};
-use crate::responses::{JsonLine, delay_line_suffix, stream_lines};
+use crate::responses::{JsonLine, mark_list, stream_lines};
 use crate::routes::{Gateway, Parsed};
 
 const MAX_BODY_BYTES: usize = 32 << 20;
@@ -76,9 +76,11 @@ pub async fn put_entries(
     let (entries, reservation) = commit_append(parsing.await, gateway).await?;
     let parts = stream::iter(entries).chunks(RECEIPTS_PER_CHUNK).map(move |entries| {
         let (_reservation, mut text) = (&reservation, Vec::new());
-        format_receipts(&mut text, entries.iter().map(CommittedEntry::build_receipt)).map(|()| text)
+        let indexes = entries[0].sequence..entries[0].sequence + entries.len() as u64;
+        let receipts = entries.iter().map(CommittedEntry::build_receipt);
+        format_receipts(&mut text, receipts).map(|()| ListPart { text, indexes })
     });
-    Ok(stream_lines(delay_line_suffix(parts)))
+    Ok(stream_lines(mark_list(parts)))
 }
 
 fn select_format(request: &Request) -> Result<SplitBody, ApiError> {

@@ -8,8 +8,8 @@ use axum::response::{IntoResponse, Response};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use nuvale_client::{
-    CheckpointLine, ReceiptReader, TimeBound, TimeRange, format_dated_receipts, format_leaves,
-    format_line, format_receipts,
+    CheckpointLine, ListPart, ReceiptReader, TimeBound, TimeRange, format_dated_receipts,
+    format_leaves, format_line, format_receipts,
 };
 use nuvale_types::{MemberId, Position, Receipt, StreamId, StreamKey};
 use serde::Deserialize;
@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use crate::budget::Reservation;
 use crate::connection::ConnectionState;
 use crate::error::{ApiError, ErrorCode};
-use crate::responses::{JsonLine, delay_line_suffix, stream_lines};
+use crate::responses::{JsonLine, mark_list, stream_lines};
 use crate::routes::{Gateway, Parsed};
 
 /// Each holds up to three pages of about 2 MiB.
@@ -152,33 +152,34 @@ pub async fn list_receipts(
         let receipts = reader.next_page(count).await?;
         gateway.checkpoint_saver.save_checkpoint()?;
         let remaining_count = count - receipts.len() as u64;
+        let Some(start) = receipts.first().map(|it| it.entry.sequence) else { return Ok(None) };
         let chunks = match block_times {
             true => {
-                format_in_chunks(gateway.client.date_receipts(receipts).await?, |text, chunk| {
-                    format_dated_receipts(text, &chunk)
-                })
+                let receipts = gateway.client.date_receipts(receipts).await?;
+                format_in_chunks(start, receipts, |text, chunk| format_dated_receipts(text, &chunk))
             }
-            false => format_in_chunks(receipts, format_receipts),
+            false => format_in_chunks(start, receipts, format_receipts),
         };
-        anyhow::Ok(
-            (remaining_count < count).then_some((chunks, (gateway, reader, remaining_count))),
-        )
+        anyhow::Ok(Some((chunks, (gateway, reader, remaining_count))))
     };
     let state = (gateway.clone(), reader, count.unwrap_or(u64::MAX));
-    let pages = delay_line_suffix(stream::try_unfold(state, read_page).try_flatten());
+    let pages = mark_list(stream::try_unfold(state, read_page).try_flatten());
     Ok((header, stream_pages(&gateway, connection, pages).await?).into_response())
 }
 
 /// Formats each chunk only when the connection can send it. Every receipt repeats its certificate, so a
 /// page's text is many times larger than the page.
 fn format_in_chunks<Item: Send + 'static>(
+    mut next_sequence: u64,
     items: Vec<Item>,
     format_chunk: fn(&mut Vec<u8>, Vec<Item>) -> serde_json::Result<()>,
-) -> BoxStream<'static, anyhow::Result<Vec<u8>>> {
-    let format_text = move |chunk| {
+) -> BoxStream<'static, anyhow::Result<ListPart>> {
+    let format_text = move |chunk: Vec<Item>| {
+        let indexes = next_sequence..next_sequence + chunk.len() as u64;
+        next_sequence = indexes.end;
         let mut text = Vec::new();
         format_chunk(&mut text, chunk)?;
-        Ok(text)
+        Ok(ListPart { text, indexes })
     };
     stream::iter(items).chunks(CHUNK_RECEIPT_COUNT).map(format_text).boxed()
 }
@@ -210,15 +211,17 @@ pub async fn read_entries(
                 &mut text,
                 &CheckpointLine::new(&page.certificate, &page.range_proof.hashes),
             )?;
-            Ok(Some((text, (gateway, reader))))
+            let start = page.leaves.first().map_or(0, |leaf| leaf.position.0);
+            let indexes = start..start + page.leaves.len() as u64;
+            Ok(Some((ListPart { text, indexes }, (gateway, reader))))
         })
     });
     match follow {
         // A follower needs each whole line at once.
-        true => stream_pages(&gateway, connection, pages).await,
+        true => stream_pages(&gateway, connection, pages.map_ok(|part| part.text)).await,
         false => {
             let header = build_range_header(times);
-            Ok((header, stream_pages(&gateway, connection, delay_line_suffix(pages)).await?)
+            Ok((header, stream_pages(&gateway, connection, mark_list(pages)).await?)
                 .into_response())
         }
     }

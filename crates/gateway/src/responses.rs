@@ -7,13 +7,10 @@ use axum::http::Version;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use nuvale_client::{LIST_END_MARKER, LIST_START_MARKER, format_line};
+use nuvale_client::{ListPart, ListWriter, format_line};
 use serde::Serialize;
 
 use crate::error::{ApiError, ErrorCode};
-
-/// The last bytes of every line of a streamed response.
-const LINE_SUFFIX: &[u8] = b"}\n";
 
 pub struct JsonLine<T>(pub T);
 
@@ -44,21 +41,16 @@ pub async fn require_chunked_coding(request: Request) -> Result<Request, ApiErro
     }
 }
 
-/// Marks the start and the end of the list, so that no truncated copy passes `verify`. Also holds the
-/// [`LINE_SUFFIX`] that ends each part until the next one. A response that the gateway truncates then ends in
-/// invalid JSON, even if a proxy or an HTTP library ignores that its last chunk is missing.
-pub fn delay_line_suffix<E>(
-    parts: impl Stream<Item = Result<Vec<u8>, E>> + Send + 'static,
+/// Adds the markers of a list, so that no incomplete copy passes `verify`. A response that the gateway
+/// truncates also ends in invalid JSON, even if a proxy or an HTTP library ignores its missing last chunk.
+pub fn mark_list<E>(
+    parts: impl Stream<Item = Result<ListPart, E>> + Send + 'static,
 ) -> impl Stream<Item = Result<Vec<u8>, E>> {
-    let state = (parts.boxed().fuse(), LIST_START_MARKER.to_vec());
-    stream::try_unfold(state, |(mut parts, mut text)| async move {
-        let Some(part) = parts.try_next().await? else {
-            let end = [LIST_END_MARKER, b"\n"].concat();
-            return Ok((text == LINE_SUFFIX).then_some((end, (parts, Vec::new()))));
-        };
-        // In one chunk, so that the suffix and the start of the next line share a write.
-        text.extend_from_slice(&part);
-        let suffix = text.split_off(text.len().saturating_sub(LINE_SUFFIX.len()));
-        Ok(Some((text, (parts, suffix))))
+    stream::try_unfold(Some((parts.boxed(), ListWriter::default())), |state| async move {
+        let Some((mut parts, mut writer)) = state else { return Ok(None) };
+        Ok(match parts.try_next().await? {
+            Some(part) => Some((writer.push_part(&part), Some((parts, writer)))),
+            None => Some(writer.finish()).filter(|text| !text.is_empty()).map(|text| (text, None)),
+        })
     })
 }

@@ -6,8 +6,8 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use nuvale_client::{
-    FileVerifier, InvalidLine, LineError, LineReader, Verdict, VerdictTally, read_document_group,
-    run_on_new_thread,
+    FileVerifier, InvalidLine, LineError, LineReader, Omissions, Verdict, VerdictTally,
+    read_document_group, run_on_new_thread,
 };
 use nuvale_types::EpochChain;
 use serde::Serialize;
@@ -25,6 +25,8 @@ pub struct Report {
     #[serde(flatten)]
     tally: VerdictTally,
     errors: Vec<InvalidLine>,
+    #[serde(flatten)]
+    omissions: Omissions,
     #[serde(skip)]
     has_unknown_epoch: bool,
 }
@@ -83,5 +85,7 @@ fn build_report(text: &Bytes, mut epochs: EpochChain) -> Result<Report, LineErro
         verifier.verify_group(&mut epochs, &group).into_iter().for_each(&mut record_verdict);
     }
     verifier.finish_lists().into_iter().chain(nul_verdict).for_each(record_verdict);
-    Ok(Report { is_valid: report.tally.check_validity().is_ok(), ..report })
+    let (is_valid, omissions) =
+        (report.tally.check_validity().is_ok(), report.tally.find_omissions());
+    Ok(Report { is_valid, omissions, ..report })
 }

@@ -136,9 +136,7 @@ def test_no_prefix_of_a_list_verifies(gateway: Gateway, stream_id: int, route: s
     text = response.body if route == "append" else gateway.send_request("GET", paths[route]).body
     line_ends = [index for index, byte in enumerate(text) if byte == ord("\n")]
     for length in [end + offset for end in line_ends[:-1] for offset in (0, 1)]:
-        is_single_receipt = route != "entries" and length <= line_ends[0] + 1
-        expected_status = 200 if is_single_receipt else 422
-        assert gateway.send_request("POST", "/verify", text[:length]).status == expected_status
+        assert gateway.send_request("POST", "/verify", text[:length]).status == 422
     assert gateway.send_request("POST", "/verify", text).status == 200
 
 
@@ -149,7 +147,7 @@ def test_a_truncated_list_verifies_only_with_its_rest(gateway: Gateway, stream_i
     complete = gateway.put_entries(stream_id, 0, b"a\nb\nc\nd\n").body
     lines = complete.splitlines(keepends=True)
     truncated = b"".join(lines[:2])
-    unmarked = complete.lstrip().replace(b" \t }", b"}")
+    unmarked = b"".join(map(bytes.lstrip, lines)).replace(b" \t }", b"}")
     for text, expected_status in [
         (truncated + fetch_list("from_sequence=2"), 200),
         (truncated + complete, 200),
@@ -160,8 +158,8 @@ def test_a_truncated_list_verifies_only_with_its_rest(gateway: Gateway, stream_i
         (truncated + truncated + lines[2], 422),
         (truncated + fetch_list("from_sequence=3") + complete, 200),
         (truncated + unmarked, 200),
-        (lines[0] + lines[2], 200),
-        (b"".join([lines[0], *unmarked.splitlines(keepends=True)[2:]]), 200),
+        (lines[0] + lines[2], 422),
+        (b"".join([lines[0], *unmarked.splitlines(keepends=True)[2:]]), 422),
         # The format of earlier releases.
         (truncated.lstrip(), 200),
     ]:
@@ -182,11 +180,10 @@ def test_later_responses_do_not_complete_a_list_across_a_gap(
         (before_gap + fetch_list("from_sequence=3"), 422),
         (before_gap + lines[3] + lines[4], 422),
         (before_gap + fetch_list("from_sequence=1"), 200),
-        # A time range without sequence 2.
-        (before_gap + b"".join(lines[4:]), 200),
+        (before_gap + b"".join(lines[4:]), 422),
         (
             before_gap + fetch_list("from_sequence=1&count=1").replace(b" \t }", b"}") + lines[5],
-            200,
+            422,
         ),
     ]
     statuses = [gateway.send_request("POST", "/verify", text).status for text, _ in cases]

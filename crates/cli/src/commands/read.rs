@@ -34,6 +34,9 @@ pub struct Arguments {
     /// Accept only a ledger of at least N entries, and wait for it until the timeout
     #[arg(long, value_name = "N", default_value_t = 0)]
     min_size: u64,
+    /// Print a checkpoint line after each page, so that the output verifies even if the process is killed
+    #[arg(long)]
+    page_checkpoints: bool,
     /// Wait for new entries, until --count is reached or SIGINT or SIGTERM arrives
     #[arg(long, conflicts_with = "until")]
     follow: bool,
@@ -73,63 +76,93 @@ impl PrintedRange {
     }
 }
 
-pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { from, count, min_size, follow, times, client } = arguments;
-    let (count, times) = (count.unwrap_or(u64::MAX), times.get_range()?);
-    let mut session = Session::open(&client).await?;
-    let range = if follow {
-        let mut shutdown = pin!(listen_for_shutdown()?);
-        exit_on_repeated_signal()?;
-        // Its checkpoint is the output if no entry arrives.
-        let empty_page = tokio::select! {
-            biased;
-            page = session.client.read(from, 0, min_size) => page?,
-            () = &mut shutdown => return Ok(()),
-        };
-        session.save_checkpoint().await?;
-        let mut reader = session.client.follow(from, count, min_size).restrict_to_times(times);
-        let range = print_pages(&mut session, &mut reader, shutdown).await?;
-        range.or_else(|| Some(PrintedRange::extend(None, empty_page)))
-    } else {
-        let mut reader = session.client.read_range(from, count, min_size).restrict_to_times(times);
-        let range = print_pages(&mut session, &mut reader, std::future::pending()).await?;
-        // A read to the end stops at the first page's checkpoint, although the ledger keeps growing.
-        range.zip(reader.first_certificate()).map(|(range, first)| match first.checkpoint().size {
-            size if size == range.end => {
-                PrintedRange { certificate: first.clone(), right_hashes: Vec::new(), ..range }
-            }
-            _ => range,
-        })
-    };
-    range.map_or(Ok(()), PrintedRange::print_checkpoint)
+/// Prints pages, and the checkpoint lines that prove them.
+struct PagePrinter {
+    has_page_checkpoints: bool,
+    has_printed_page: bool,
+    /// Of the leaves after the last checkpoint line.
+    range: Option<PrintedRange>,
 }
 
-async fn print_pages(
-    session: &mut Session,
-    reader: &mut Reader,
-    shutdown: impl Future<Output = ()>,
-) -> anyhow::Result<Option<PrintedRange>> {
-    let progress = start_progress_counter("entries read");
-    let mut shutdown = pin!(shutdown);
-    let mut closed_stdout = pin!(wait_until_stdout_closes());
-    let mut range: Option<PrintedRange> = None;
-    while !is_stdout_closed() {
-        let page = tokio::select! {
-            biased;
-            () = &mut shutdown => None,
-            () = &mut closed_stdout => None,
-            page = reader.next_page() => page?,
-        };
-        let Some(page) = page else { break };
-        session.save_checkpoint().await?;
+impl PagePrinter {
+    fn print_page(&mut self, page: Page) -> anyhow::Result<()> {
         // Where block times have decreased, a time range has several runs of positions.
         let start = page.leaves.first().map(|leaf| leaf.position.0);
-        if let Some(ended) = range.take_if(|range| Some(range.end) != start) {
-            ended.print_checkpoint()?;
+        if self.range.as_ref().is_some_and(|range| Some(range.end) != start) {
+            self.print_checkpoint()?;
         }
+        // After a failed write, no checkpoint line matches the output.
+        let earlier = self.range.take();
         print_in_parallel(&page.leaves, format_leaves)?;
-        progress.inc(page.leaves.len() as u64);
-        range = Some(PrintedRange::extend(range, page));
+        self.range = Some(PrintedRange::extend(earlier, page));
+        if self.has_page_checkpoints { self.print_checkpoint() } else { Ok(()) }
     }
-    Ok(range)
+
+    fn print_checkpoint(&mut self) -> anyhow::Result<()> {
+        self.range.take().map_or(Ok(()), PrintedRange::print_checkpoint)
+    }
+
+    async fn print_pages(
+        &mut self,
+        session: &mut Session,
+        reader: &mut Reader,
+        shutdown: impl Future<Output = ()>,
+    ) -> anyhow::Result<()> {
+        let progress = start_progress_counter("entries read");
+        let mut shutdown = pin!(shutdown);
+        let mut closed_stdout = pin!(wait_until_stdout_closes());
+        while !is_stdout_closed() {
+            let page = tokio::select! {
+                biased;
+                () = &mut shutdown => None,
+                () = &mut closed_stdout => None,
+                page = reader.next_page() => page?,
+            };
+            let Some(page) = page else { break };
+            session.save_checkpoint().await?;
+            progress.inc(page.leaves.len() as u64);
+            self.print_page(page)?;
+            self.has_printed_page = true;
+        }
+        Ok(())
+    }
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { from, count, min_size, page_checkpoints, follow, times, client } = arguments;
+    let (count, times) = (count.unwrap_or(u64::MAX), times.get_range()?);
+    let mut session = Session::open(&client).await?;
+    let mut printer = PagePrinter {
+        has_page_checkpoints: page_checkpoints,
+        has_printed_page: false,
+        range: None,
+    };
+    if !follow {
+        let mut reader = session.client.read_range(from, count, min_size).restrict_to_times(times);
+        // A failed read prints no last checkpoint, which would make it look complete.
+        printer.print_pages(&mut session, &mut reader, std::future::pending()).await?;
+        // A read to the end stops at the first page's checkpoint, although the ledger keeps growing.
+        if let Some((range, first)) = printer.range.as_mut().zip(reader.first_certificate())
+            && first.checkpoint().size == range.end
+        {
+            (range.certificate, range.right_hashes) = (first.clone(), Vec::new());
+        }
+        return printer.print_checkpoint();
+    }
+    let mut shutdown = pin!(listen_for_shutdown()?);
+    exit_on_repeated_signal()?;
+    // Its checkpoint is the output if no entry arrives.
+    let empty_page = tokio::select! {
+        biased;
+        page = session.client.read(from, 0, min_size) => page?,
+        () = &mut shutdown => return Ok(()),
+    };
+    session.save_checkpoint().await?;
+    let mut reader = session.client.follow(from, count, min_size).restrict_to_times(times);
+    let result = printer.print_pages(&mut session, &mut reader, shutdown).await;
+    if result.is_ok() && !printer.has_printed_page {
+        printer.print_page(empty_page)?;
+    }
+    // A follower claims no end, so its leaves get their proof after a failure too.
+    result.and(printer.print_checkpoint())
 }

@@ -2,9 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
+use anyhow::ensure;
 use indicatif::ProgressBar;
 use nuvale_api::epoch_file::read_epochs_from;
-use nuvale_client::{FileVerifier, InvalidLine, ProvedFact, Verdict, VerdictTally};
+use nuvale_client::{FileVerifier, InvalidLine, Omissions, ProvedFact, Verdict, VerdictTally};
 use nuvale_types::{Entry, EpochChain};
 
 use crate::exit::ClassifyError;
@@ -16,6 +17,7 @@ use crate::proof_file::read_document_groups;
 #[derive(clap::Args)]
 #[command(after_help = "\
 Exits 1 if any line is invalid, if there is none, or if a gateway's list is incomplete.
+The verdict also names what valid lines do not prove: gaps, and leaves without a payload.
 
 Examples:
   nuvale verify --cluster ledger/cluster.toml receipts.jsonl
@@ -29,6 +31,9 @@ pub struct Arguments {
     /// Print what each valid line proves
     #[arg(long)]
     show: bool,
+    /// Also exit 1 if there is a gap, or a leaf without a payload
+    #[arg(long)]
+    require_complete: bool,
     /// Output of `append`, `receipt`, `list`, `read`, `evidence` or `prove`; `-` is stdin
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
@@ -48,7 +53,22 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     verifier.tally.check_validity()?;
     let line_count = verifier.tally.line_count;
-    print_line(format_args!("{line_count} of {line_count} lines are valid"))
+    print_line(format_args!("{line_count} of {line_count} lines are valid"))?;
+    let Omissions { hash_only_count, gap_count, gaps } = verifier.tally.find_omissions();
+    if hash_only_count > 0 {
+        print_line(format_args!(
+            "not proved: the content of {hash_only_count} leaves that have only a leaf_hash"
+        ))?;
+    }
+    gaps.iter().try_for_each(|gap| print_line(format_args!("not proved: the missing {gap}")))?;
+    if let further_count @ 1.. = gap_count - gaps.len() as u64 {
+        print_line(format_args!("not proved: the entries in {further_count} further gaps"))?;
+    }
+    ensure!(
+        !arguments.require_complete || hash_only_count + gap_count == 0,
+        "--require-complete: {gap_count} gaps, and {hash_only_count} leaves without content"
+    );
+    Ok(())
 }
 
 struct Verifier {
@@ -116,8 +136,10 @@ fn describe_fact(verdict: &Verdict) -> Option<String> {
         ProvedFact::Leaf { position, leaf_hash, .. } => {
             format!("leaf hash {leaf_hash} is at position {position} of {ledger}")
         }
-        ProvedFact::Leaves { count } => {
-            format!("the {count} leaves from this line on are in {ledger}")
+        ProvedFact::Leaves { count, hash_only_count, .. } => {
+            format!(
+                "the {count} leaves from this line on are in {ledger}; {hash_only_count} of them have only a leaf_hash"
+            )
         }
         ProvedFact::Prefix(old) => {
             format!("size {} with root {} is a prefix of {ledger}", old.size, old.root)

@@ -19,6 +19,7 @@ pub(super) enum Checked {
     Leaf {
         position: Position,
         leaf_hash: Digest,
+        has_content: bool,
     },
     /// Of a [`TreeClaim::Range`], the proof is not verified yet.
     Certified {
@@ -42,7 +43,9 @@ pub(super) fn check_documents(
             evidence.verify(committee)?;
             Ok(Checked::Evidence(ProvedFact::BrokenEnclave { node_id, kind, epoch }))
         }
-        Claim::Leaf { position, leaf_hash } => Ok(Checked::Leaf { position, leaf_hash }),
+        Claim::Leaf { position, leaf_hash, has_content } => {
+            Ok(Checked::Leaf { position, leaf_hash, has_content })
+        }
         Claim::Certified { certificate, claim } => {
             let certificate =
                 (certificates[certificate].as_ref()).map_err(describe_certificate_error)?;

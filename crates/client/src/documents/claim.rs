@@ -25,6 +25,7 @@ pub(super) enum Claim<'text> {
     Leaf {
         position: Position,
         leaf_hash: Digest,
+        has_content: bool,
     },
     Certified {
         certificate: &'text str,
@@ -134,7 +135,11 @@ impl<'text> Fields<'text> {
             None => self.take_entry()?.as_ref().map(Entry::compute_leaf_hash),
         };
         let leaf_hash = self.take_leaf_hash(content_hash)?;
-        Ok(Claim::Leaf { position: take_field!(self.position), leaf_hash })
+        Ok(Claim::Leaf {
+            position: take_field!(self.position),
+            leaf_hash,
+            has_content: content_hash.is_some(),
+        })
     }
 
     fn take_tree_claim(&mut self) -> anyhow::Result<TreeClaim> {

@@ -3,6 +3,7 @@
 
 mod check;
 mod claim;
+mod coverage;
 mod groups;
 mod lists;
 mod tally;
@@ -11,14 +12,15 @@ use anyhow::{Context, anyhow, bail, ensure};
 use nuvale_types::merkle::{LeafRun, RangeProof};
 use nuvale_types::{
     Checkpoint, Digest, Entry, Epoch, EpochChain, EvidenceKind, NodeId, Position, Receipt,
-    VerifiedCertificate, VerifyError,
+    StreamKey, VerifiedCertificate, VerifyError,
 };
 
 use self::check::{Checked, check_documents};
 use self::claim::TreeClaim;
+pub use self::coverage::{Gap, Omissions};
 pub use self::groups::{Line, MAX_DOCUMENT_BYTES, read_document_group};
-use self::lists::OpenLists;
-pub use self::lists::{LIST_END_MARKER, LIST_START_MARKER};
+use self::lists::ListChecker;
+pub use self::lists::{ListPart, ListWriter};
 pub use self::tally::{InvalidLine, VerdictTally};
 
 /// What a valid receipt or proof shows.
@@ -41,7 +43,11 @@ pub enum ProvedFact {
         entry: Option<Entry>,
     },
     Leaves {
+        /// The position of the first leaf, or 0 if there is none.
+        start: Position,
         count: u64,
+        /// Those without an entry or a configuration record.
+        hash_only_count: u64,
     },
     Prefix(Checkpoint),
     BrokenEnclave {
@@ -101,36 +107,43 @@ pub fn verify_lines(epochs: &mut EpochChain, lines: &[impl AsRef<[u8]> + Sync]) 
 #[derive(Clone, Default)]
 pub struct FileVerifier {
     open_read: Option<OpenRead>,
-    /// Present if the file's lists must be complete.
-    open_lists: Option<OpenLists>,
+    /// Present if the file's lists must be complete, until a line is invalid. That line may be any list's.
+    list_checker: Option<ListChecker>,
 }
 
 /// Leaves that wait for their checkpoint.
 #[derive(Clone)]
 struct OpenRead {
     line_number: u64,
+    start: Position,
     leaf_count: u64,
+    hash_only_count: u64,
     run: LeafRun,
 }
 
 impl FileVerifier {
-    /// A verifier that also refuses a list without its end: see [`LIST_START_MARKER`].
+    /// A verifier that also refuses an incomplete list of a [`ListWriter`].
     pub fn with_list_checks() -> Self {
-        Self { open_read: None, open_lists: Some(OpenLists::default()) }
+        Self { open_read: None, list_checker: Some(ListChecker::default()) }
     }
 
     /// Call it at the end of the file, in place of [`Self::finish`]. Adds the verdicts on incomplete lists.
     pub fn finish_lists(&mut self) -> Vec<Verdict> {
-        let lists = self.open_lists.as_mut().map(OpenLists::take_verdicts);
-        self.finish().into_iter().chain(lists.into_iter().flatten()).collect()
+        let errors = self.list_checker.take().into_iter().flat_map(ListChecker::into_errors);
+        // These count no document, because the lines of a list have verdicts of their own.
+        let build_verdict = |(line_number, error)| Verdict {
+            line_number,
+            document_count: 0,
+            result: Err(error),
+            fact: None,
+        };
+        self.finish().into_iter().chain(errors.map(build_verdict)).collect()
     }
 
     /// Verifies a result of [`read_document_group`], and adds the epochs that it proves to `epochs`.
     pub fn verify_group(&mut self, epochs: &mut EpochChain, group: &[Line]) -> Vec<Verdict> {
         let results = check_documents(epochs, group);
-        if let Some(lists) = &mut self.open_lists {
-            group.iter().zip(&results).for_each(|(line, result)| lists.record_line(line, result));
-        }
+        group.iter().zip(&results).for_each(|(line, result)| self.record_list_line(line, result));
         self.record_results(group.iter().map(|line| line.number).zip(results))
     }
 
@@ -144,6 +157,24 @@ impl FileVerifier {
         Some(Verdict { line_number, document_count: leaf_count, result: Err(error), fact: None })
     }
 
+    fn record_list_line(&mut self, line: &Line, result: &anyhow::Result<Checked>) {
+        let Some(checker) = &mut self.list_checker else { return };
+        let (key, index) = match result {
+            Ok(Checked::Leaf { position, .. }) => (None, Some(position.0)),
+            Ok(Checked::Certified { claim: TreeClaim::Range { .. }, .. }) => (None, None),
+            Ok(Checked::Certified {
+                claim: TreeClaim::Inclusion { entry: Some(entry), .. },
+                ..
+            }) => {
+                let stream = StreamKey { member_id: entry.member_id, stream_id: entry.stream_id };
+                (Some(stream), Some(entry.sequence))
+            }
+            Ok(_) => return,
+            Err(_) => return self.list_checker = None,
+        };
+        checker.record_line(line.number, &line.content, key, index);
+    }
+
     fn record_results(
         &mut self,
         results: impl Iterator<Item = (u64, anyhow::Result<Checked>)>,
@@ -151,8 +182,8 @@ impl FileVerifier {
         let mut verdicts = Vec::new();
         for (line_number, checked) in results {
             let (result, fact) = match checked {
-                Ok(Checked::Leaf { position, leaf_hash }) => {
-                    verdicts.extend(self.push_leaf(line_number, position, leaf_hash));
+                Ok(Checked::Leaf { position, leaf_hash, has_content }) => {
+                    verdicts.extend(self.push_leaf(line_number, position, leaf_hash, has_content));
                     continue;
                 }
                 Ok(Checked::Certified { certificate, claim }) => match claim {
@@ -179,13 +210,26 @@ impl FileVerifier {
     }
 
     /// Returns the verdict on the earlier leaves if `position` does not follow them.
-    fn push_leaf(&mut self, line_number: u64, position: Position, hash: Digest) -> Option<Verdict> {
+    fn push_leaf(
+        &mut self,
+        line_number: u64,
+        position: Position,
+        hash: Digest,
+        has_content: bool,
+    ) -> Option<Verdict> {
         let is_next = self.open_read.as_ref().is_some_and(|read| read.run.ends_at(position.0));
         let interrupted = if is_next { None } else { self.finish() };
-        let start_read = || OpenRead { line_number, leaf_count: 0, run: LeafRun::new(position.0) };
+        let start_read = || OpenRead {
+            line_number,
+            start: position,
+            leaf_count: 0,
+            hash_only_count: 0,
+            run: LeafRun::new(position.0),
+        };
         let read = self.open_read.get_or_insert_with(start_read);
         read.run.push_leaf(hash);
         read.leaf_count += 1;
+        read.hash_only_count += u64::from(!has_content);
         interrupted
     }
 
@@ -206,10 +250,12 @@ impl FileVerifier {
             })
         };
         let result = verify_run().map(|()| Some(CertifiedLine { certificate, leaf: None }));
-        let (line_number, leaf_count) =
-            read.map_or((end_line_number, 0), |read| (read.line_number, read.leaf_count));
-        let fact = result.is_ok().then_some(ProvedFact::Leaves { count: leaf_count });
-        Verdict { line_number, document_count: leaf_count + 1, result, fact }
+        let (line_number, start, count, hash_only_count) = read
+            .map_or((end_line_number, Position(0), 0, 0), |it| {
+                (it.line_number, it.start, it.leaf_count, it.hash_only_count)
+            });
+        let fact = result.is_ok().then_some(ProvedFact::Leaves { start, count, hash_only_count });
+        Verdict { line_number, document_count: count + 1, result, fact }
     }
 }
 

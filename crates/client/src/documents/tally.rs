@@ -1,9 +1,11 @@
 //! Counts the verdicts of a verification, and selects the errors to report.
 
 use anyhow::ensure;
+use nuvale_types::StreamKey;
 use serde::Serialize;
 
-use super::Verdict;
+use super::coverage::{Coverage, Omissions};
+use super::{ProvedFact, Verdict};
 
 /// Further invalid lines are only counted.
 const MAX_REPORTED_ERRORS: u64 = 20;
@@ -16,6 +18,8 @@ pub struct VerdictTally {
     invalid_count: u64,
     #[serde(skip)]
     error_count: u64,
+    #[serde(skip)]
+    coverage: Coverage,
 }
 
 #[derive(Serialize)]
@@ -27,8 +31,21 @@ pub struct InvalidLine {
 impl VerdictTally {
     /// Returns the verdict's error, if it has one that is to be reported.
     pub fn record_verdict(&mut self, verdict: Verdict) -> Option<InvalidLine> {
-        let Verdict { line_number, document_count, result, .. } = verdict;
+        let Verdict { line_number, document_count, result, fact } = verdict;
         self.line_count += document_count;
+        match fact {
+            Some(ProvedFact::Leaf { entry: Some(entry), .. }) => {
+                let stream = StreamKey { member_id: entry.member_id, stream_id: entry.stream_id };
+                self.coverage
+                    .record_run(Some(stream), entry.sequence..entry.sequence.saturating_add(1));
+            }
+            Some(ProvedFact::Leaf { entry: None, .. }) => self.coverage.hash_only_count += 1,
+            Some(ProvedFact::Leaves { start, count, hash_only_count }) => {
+                self.coverage.record_run(None, start.0..start.0 + count);
+                self.coverage.hash_only_count += hash_only_count;
+            }
+            _ => {}
+        }
         let error = result.err()?;
         self.invalid_count += document_count;
         self.error_count += 1;
@@ -38,8 +55,13 @@ impl VerdictTally {
         })
     }
 
+    /// What the valid documents so far leave unproved.
+    pub fn find_omissions(&self) -> Omissions {
+        self.coverage.find_omissions()
+    }
+
     pub fn check_validity(&self) -> anyhow::Result<()> {
-        let Self { line_count, invalid_count, error_count } = *self;
+        let Self { line_count, invalid_count, error_count, .. } = *self;
         ensure!(line_count > 0, "the input contains no receipt, evidence or proof");
         ensure!(invalid_count == 0, "{invalid_count} of {line_count} lines are invalid");
         ensure!(error_count == 0, "all {line_count} lines are valid, but a list is incomplete");

@@ -1,0 +1,93 @@
+"""Verifies a file of receipts, reads and evidence, and finds what it leaves unproved."""
+
+import base64
+import codecs
+import struct
+from collections import defaultdict
+from dataclasses import dataclass, field
+from itertools import pairwise
+
+from .encoding import CHECKPOINT, DIGEST, U64, InvalidError, Json, parse_json, require
+from .lists import ListChecker, Stream
+from .merkle import hash_configuration_record, hash_entry, verify_range
+from .verifier import Verifier, normalize_hexadecimal
+
+ENTRY_FIELDS = {"member_id", "stream_id", "sequence", "salt", "payload_base64"}
+
+
+@dataclass
+class Summary:
+    line_count: int = 0
+    hash_only_count: int = 0
+    gaps: list[tuple[Stream, int, int]] = field(default_factory=list)
+    """Each with its first and its last missing index."""
+
+
+def verify_file(verifier: Verifier, text: bytes) -> Summary:
+    """Raises `InvalidError` if a line is invalid or a list is incomplete."""
+    summary, checker = Summary(), ListChecker()
+    indexes: dict[Stream, set[int]] = defaultdict(set)
+    leaves: list[Json] = []
+    lines = (line.removeprefix(codecs.BOM_UTF8) for line in text.splitlines())
+    for line in filter(bytes.strip, lines):
+        document = parse_json(line)
+        require(isinstance(document, dict), "a line is not an object")
+        summary.line_count += 1
+        if "checkpoint" in document:
+            verify_read(verifier, leaves, document)
+            summary.hash_only_count += sum(len(leaf) == 2 for leaf in leaves)
+            indexes[None].update(leaf["position"] for leaf in leaves)
+            checker.record_line(line, None, None)
+            leaves = []
+        elif "leaf_hash" in document and "certificate" not in document:
+            U64(document.get("position"))
+            checker.record_line(line, None, document["position"])
+            leaves.append(document)
+        else:
+            require(not leaves, "no checkpoint line follows the leaves of a read")
+            verifier.verify_document(document)
+            if "sequence" in document:
+                stream = document["member_id"], document["stream_id"]
+                checker.record_line(line, stream, document["sequence"])
+                indexes[stream].add(document["sequence"])
+    require(not leaves, "no checkpoint line follows the leaves of a read")
+    checker.check_completeness()
+    for key, values in indexes.items():
+        pairs = pairwise(sorted(values))
+        summary.gaps += [(key, left + 1, right - 1) for left, right in pairs if right - left > 1]
+    return summary
+
+
+def verify_read(verifier: Verifier, leaves: list[Json], last_line: Json) -> None:
+    try:
+        last_line = normalize_hexadecimal(last_line)
+        known_names = {"checkpoint", "certificate", "range_proof", "epoch_proofs"}
+        require(last_line.keys() <= known_names, "the checkpoint line has an unknown field")
+        verifier.verify_epoch_proofs(last_line)
+        checkpoint = verifier.verify_certificate(last_line["certificate"])
+        is_committed = CHECKPOINT(last_line["checkpoint"]) == CHECKPOINT(checkpoint)
+        require(is_committed, "the certificate does not commit `checkpoint`")
+        proof = last_line.get("range_proof", [])
+        if not leaves:
+            require(proof == [], "no leaf precedes range_proof")
+            return
+        start = leaves[0]["position"]
+        positions = [leaf["position"] for leaf in leaves]
+        require(positions == list(range(start, start + len(leaves))), "the positions have a gap")
+        verify_range(start, list(map(verify_leaf_hash, leaves)), proof, checkpoint)
+    except (AttributeError, KeyError, TypeError, ValueError, struct.error) as error:
+        raise InvalidError(f"the read is malformed: {error!r}") from error
+
+
+def verify_leaf_hash(leaf: Json) -> bytes:
+    """Returns `leaf_hash`, which must be the hash of the content if the line has any."""
+    leaf_hash, content_names = DIGEST(leaf["leaf_hash"]), leaf.keys() - {"position", "leaf_hash"}
+    if content_names == ENTRY_FIELDS:
+        content_hash = hash_entry(leaf, base64.b64decode(leaf["payload_base64"], validate=True))
+    elif content_names == {"configuration_record"}:
+        content_hash = hash_configuration_record(leaf["configuration_record"])
+    else:
+        require(not content_names, f"a leaf has the unexpected fields {sorted(content_names)}")
+        return leaf_hash
+    require(content_hash == leaf_hash, f"position {leaf['position']} has another leaf_hash")
+    return leaf_hash

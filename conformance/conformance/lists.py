@@ -1,0 +1,78 @@
+"""Checks the markers of lists, as docs/formats.md specifies."""
+
+import re
+from dataclasses import dataclass, field
+
+from .encoding import require
+
+Stream = tuple[int, int] | None
+"""The member and stream IDs of receipts, or `None` for a read by position."""
+
+
+def describe_indexes(stream: Stream) -> str:
+    return "positions" if stream is None else f"(member, stream) {stream}, sequence numbers"
+
+
+@dataclass
+class Run:
+    """Lines of one stream whose indexes are consecutive, apart from marked gaps."""
+
+    first_index: int
+    next_index: int
+    is_list: bool
+    line_count: int = 0
+    has_end: bool = False
+    resume_index: int | None = None
+    """Where a list continues after a gap without a marker."""
+
+
+@dataclass
+class ListChecker:
+    runs: dict[Stream, list[Run]] = field(default_factory=dict)
+
+    def record_line(self, line: bytes, stream: Stream, index: int | None) -> None:
+        """Only the `checkpoint` line of a read has no `index`."""
+        runs, is_start = self.runs.setdefault(stream, []), line.startswith(b" \t ")
+        match = re.match(b"\t \t([ \t]*)", line)
+        digits = match[1].translate(bytes.maketrans(b" \t", b"01")) if match else b""
+        preceding_count = int(b"0" + digits, 2) if match else None
+        run = runs[-1] if runs and not runs[-1].has_end and not is_start else None
+        if index is not None:
+            if run and index > run.next_index:
+                if preceding_count is not None and preceding_count <= run.line_count:
+                    run.next_index = index
+                elif run.is_list:
+                    run.resume_index, is_start = index, True
+            if run is None or run.next_index != index:
+                runs.append(run := Run(index, index, is_list=is_start))
+            run.next_index += 1
+        if run is None or not run.is_list:
+            has_all_lines = (preceding_count or 0) <= (run.line_count if run else 0)
+            require(has_all_lines, "a list is incomplete: it lacks earlier lines")
+        if run:
+            run.line_count += 1
+            run.has_end = line.rstrip().endswith(b" \t }")
+
+    def check_completeness(self) -> None:
+        """Call it at the end of the file."""
+        for stream, runs in self.runs.items():
+            # The index that each open list lacks, with the index that it must reach.
+            open_lists: list[tuple[int, int]] = []
+            for run in runs:
+                open_lists = apply_run(open_lists, run)
+            if open_lists:
+                name = describe_indexes(stream)
+                require(False, f"a list is incomplete: it lacks {name} from {open_lists[0][0]} on")
+
+
+def apply_run(open_lists: list[tuple[int, int]], run: Run) -> list[tuple[int, int]]:
+    """Returns the lists that are open after `run`."""
+    if not run.is_list:
+        repeated = range(run.first_index + 1, run.next_index)
+        return [(index, target) for index, target in open_lists if target or index not in repeated]
+    reached = range(run.first_index, run.next_index + 1)
+    remaining = [(index, target) for index, target in open_lists if index not in reached]
+    targets = [target for index, target in open_lists if index in reached]
+    target = max([run.resume_index or 0, *targets])
+    is_complete = run.has_end and target <= run.next_index
+    return remaining if is_complete else [*remaining, (run.next_index, target)]

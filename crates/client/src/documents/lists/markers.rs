@@ -1,0 +1,38 @@
+//! The white space that marks the lines of a list.
+
+/// Precedes the first line.
+pub const START_MARKER: &[u8] = b" \t ";
+/// Replaces the last brace of the last line.
+pub const END_MARKER: &[u8] = b" \t }";
+/// Precedes the last line, and each line after a gap. The number of earlier lines of the list
+/// follows in binary, with a space for 0 and a tab for 1.
+const COUNT_MARKER: &[u8] = b"\t \t";
+
+pub fn format_count_marker(preceding_count: u64) -> Vec<u8> {
+    let bits = (0..u64::BITS - preceding_count.leading_zeros()).rev();
+    let digits = bits.map(|bit| if preceding_count >> bit & 1 == 1 { b'\t' } else { b' ' });
+    COUNT_MARKER.iter().copied().chain(digits).collect()
+}
+
+#[derive(Clone, Copy)]
+pub struct Markers {
+    pub is_start: bool,
+    /// Present if the line has a count marker.
+    pub preceding_count: Option<u64>,
+    pub is_end: bool,
+}
+
+impl Markers {
+    pub fn parse_line(line: &[u8]) -> Self {
+        let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
+        let parse_digits = |text: &[u8]| {
+            let digits = text.iter().take_while(|byte| matches!(byte, b' ' | b'\t'));
+            digits.fold(0, |count, digit| count << 1 | u64::from(*digit == b'\t'))
+        };
+        Self {
+            is_start: line.starts_with(START_MARKER),
+            preceding_count: line.strip_prefix(COUNT_MARKER).map(parse_digits),
+            is_end: line.trim_ascii_end().ends_with(END_MARKER),
+        }
+    }
+}

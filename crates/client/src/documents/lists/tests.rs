@@ -1,0 +1,93 @@
+use std::ops::Range;
+
+use super::{ListChecker, ListPart, ListWriter};
+
+/// Each line is `{INDEX}`.
+fn write_list(pages: &[Range<u64>]) -> Vec<String> {
+    let (mut writer, mut text) = (ListWriter::default(), Vec::new());
+    for page in pages {
+        let lines: String = page.clone().map(|index| format!("{{{index}}}\n")).collect();
+        text.extend(writer.push_part(&ListPart { text: lines.into(), indexes: page.clone() }));
+        assert!(!text.ends_with(b"}") && !text.ends_with(b"\n"));
+    }
+    text.extend(writer.finish());
+    String::from_utf8(text).unwrap().lines().map(String::from).collect()
+}
+
+fn write_range(indexes: Range<u64>) -> Vec<String> {
+    write_list(&[indexes])
+}
+
+fn list_errors(lines: &[String]) -> Vec<String> {
+    let mut checker = ListChecker::default();
+    for (line_number, line) in (1..).zip(lines) {
+        let index = line.trim_matches([' ', '\t', '{', '}']).parse().unwrap();
+        checker.record_line(line_number, line.as_bytes(), None, Some(index));
+    }
+    checker.into_errors().into_iter().map(|(_, error)| error.to_string()).collect()
+}
+
+fn select_lines(lines: &[String], mask: u32) -> Vec<String> {
+    let selected = lines.iter().enumerate().filter(|(index, _)| mask >> index & 1 == 1);
+    selected.map(|(_, line)| line.clone()).collect()
+}
+
+#[test]
+fn markers_have_the_documented_bytes() {
+    assert_eq!(write_list(&[]), [""; 0]);
+    assert_eq!(write_range(7..8), [" \t {7 \t }"]);
+    assert_eq!(write_range(7..10), [" \t {7}", "{8}", "\t \t\t {9 \t }"]);
+    assert_eq!(write_list(&[0..1, 7..8]), [" \t {0}", "\t \t\t{7 \t }"]);
+}
+
+#[test]
+fn only_the_whole_list_is_complete_among_selections_with_a_marker() {
+    for pages in [[0..3, 3..4, 4..9], [0..1, 5..8, 300..305], [2..6, 7..11, 12..13]] {
+        let lines = write_list(&pages);
+        for mask in 0..1 << lines.len() {
+            let selection = select_lines(&lines, mask);
+            let has_marker = selection.iter().any(|line| !line.starts_with('{'));
+            let is_complete = list_errors(&selection).is_empty();
+            assert_eq!(is_complete, !has_marker || selection == lines, "{selection:?}");
+            let stripped = Vec::from_iter(selection.iter().map(|it| it.trim_start().to_owned()));
+            assert_eq!(list_errors(&stripped), [""; 0]);
+        }
+    }
+}
+
+#[test]
+fn a_list_without_count_markers_is_checked_for_gaps_and_its_end() {
+    // As releases 0.5.0 to 0.7.0 wrote it.
+    let mut lines = write_range(0..50);
+    lines[49] = lines[49].trim_start().into();
+    assert_eq!(list_errors(&lines), [""; 0]);
+    assert!(list_errors(&lines[..1])[0].contains("request the rest"));
+    let errors = list_errors(&[&lines[..10], &lines[40..]].concat());
+    assert!(matches!(&errors[..], [it] if it.contains("positions 10 to 39")), "{errors:?}");
+}
+
+#[test]
+fn a_trimmed_response_is_complete() {
+    let mut lines = write_list(&[0..3, 8..10]);
+    lines[0] = lines[0].trim_start().into();
+    assert_eq!(list_errors(&[&lines[..], &lines[..]].concat()), [""; 0]);
+    assert_eq!(list_errors(&lines[1..]).len(), 1);
+}
+
+#[test]
+fn a_later_list_must_supply_the_whole_gap() {
+    let lines = write_range(0..50);
+    for (supplied, is_complete) in
+        [(10..40, true), (0..50, true), (9..45, true), (10..39, false), (11..40, false)]
+    {
+        let file = [&lines[..10], &lines[40..], &write_range(supplied.clone())].concat();
+        assert_eq!(list_errors(&file).is_empty(), is_complete, "{supplied:?}");
+    }
+}
+
+#[test]
+fn a_truncated_time_range_continues_from_its_last_index() {
+    let lines = write_list(&[0..3, 8..10]);
+    assert_eq!(list_errors(&[&lines[..3], &write_list(&[2..3, 8..10])].concat()), [""; 0]);
+    assert_eq!(list_errors(&[&lines[..3], &write_range(8..10)].concat()).len(), 1);
+}

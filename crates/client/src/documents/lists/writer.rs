@@ -1,0 +1,55 @@
+//! Adds the markers to a list that is written in parts.
+
+use std::ops::Range;
+
+use super::markers::{END_MARKER, START_MARKER, format_count_marker};
+
+/// The last bytes of every line.
+const LINE_SUFFIX: &[u8] = b"}\n";
+
+/// Whole lines of a list.
+pub struct ListPart {
+    pub text: Vec<u8>,
+    /// The sequence numbers of its receipts, or the positions of its leaves.
+    pub indexes: Range<u64>,
+}
+
+/// Its output ends within a line until [`ListWriter::finish`], so a list that its writer abandons is invalid
+/// JSON even to a reader that knows no markers.
+#[derive(Default)]
+pub struct ListWriter {
+    /// The newest line unless it is the first, after the [`LINE_SUFFIX`] of the line before it.
+    held_text: Vec<u8>,
+    line_count: u64,
+    next_index: u64,
+}
+
+impl ListWriter {
+    /// Returns the text to write.
+    pub fn push_part(&mut self, part: &ListPart) -> Vec<u8> {
+        if part.text.is_empty() {
+            return Vec::new();
+        }
+        let mut text = std::mem::take(&mut self.held_text);
+        if self.line_count == 0 {
+            text.extend(START_MARKER);
+        } else if self.next_index < part.indexes.start {
+            text.extend(format_count_marker(self.line_count));
+        }
+        text.extend(&part.text);
+        self.line_count += memchr::memchr_iter(b'\n', &part.text).count() as u64;
+        self.next_index = part.indexes.end;
+        let last_line_end = text.len() - 1;
+        let line_end = memchr::memrchr(b'\n', &text[..last_line_end]).unwrap_or(last_line_end);
+        self.held_text = text.split_off(line_end + 1 - LINE_SUFFIX.len());
+        text
+    }
+
+    /// Returns the rest of the text. An empty list has none.
+    pub fn finish(self) -> Vec<u8> {
+        let Some(text) = self.held_text.strip_suffix(LINE_SUFFIX) else { return Vec::new() };
+        let (previous_suffix, last_line) = text.split_at(text.len().min(LINE_SUFFIX.len()));
+        let marker = last_line.starts_with(b"{").then(|| format_count_marker(self.line_count - 1));
+        [previous_suffix, &marker.unwrap_or_default(), last_line, END_MARKER, b"\n"].concat()
+    }
+}
