@@ -32,7 +32,7 @@ impl FileKind {
     }
 
     /// The inverse of [`Self::encode`]. Returns `None` if `bytes`, read from `path`, are damaged, and
-    /// [`StorageError::UnsupportedVersion`] if they are an intact file of another version.
+    /// an error if they are an intact file of another version or schema.
     pub fn decode<T: BorshDeserialize>(
         self,
         bytes: &[u8],
@@ -42,7 +42,10 @@ impl FileKind {
             Some((version, _)) if version != self.version => {
                 Err(self.build_version_error(version, path))
             }
-            envelope => Ok(envelope.and_then(|(_, content)| decode(content).ok())),
+            Some((_, content)) => decode(content).map(Some).map_err(|cause| {
+                StorageError::UnknownSchema { path: path.into(), version: self.version, cause }
+            }),
+            None => Ok(None),
         }
     }
 
@@ -91,6 +94,8 @@ mod tests {
             );
         }
         let bytes = FIRST.encode(&7_u16);
+        let result = FIRST.decode::<u64>(&bytes, path);
+        assert!(matches!(result, Err(StorageError::UnknownSchema { .. })), "{result:?}");
         assert_eq!(SECOND.decode_any_version(&bytes, path).unwrap(), Some((1, &[7, 0][..])));
         FIRST.decode_any_version(&SECOND.encode(&7_u16), path).unwrap_err();
     }

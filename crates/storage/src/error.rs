@@ -23,6 +23,10 @@ pub enum StorageError {
         "{path} has format version {version}, expected {expected}: use the release that wrote it, or a later one"
     )]
     UnsupportedVersion { path: PathBuf, version: u32, expected: u32 },
+    #[error(
+        "{path} is intact, but lacks the schema of version {version} ({cause}): use the release that wrote it"
+    )]
+    UnknownSchema { path: PathBuf, version: u32, cause: nuvale_types::VerifyError },
     #[error("{0} holds no log segment with a valid header: pass a node's data directory")]
     NoLog(PathBuf),
     #[error("its log has lost records: {0}")]
