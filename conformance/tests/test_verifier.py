@@ -139,7 +139,9 @@ def test_version_1_output_verifies_only_unaltered(name: str) -> None:
         assert_only_original_verifies(verifier, json.loads(line))
 
 
-@pytest.mark.parametrize("name", ["receipt", "evidence", "epoch_proof", "recovery_proof"])
+@pytest.mark.parametrize(
+    "name", ["receipt", "version_2_receipt", "evidence", "epoch_proof", "recovery_proof"]
+)
 def test_published_vector_verifies_only_unaltered(name: str) -> None:
     vectors = json.loads((REPOSITORY / "crates/types/tests/vectors.json").read_text())
     verifier = Verifier(vectors["configuration"])

@@ -58,7 +58,8 @@ fn read_lines(cluster: &TestCluster, name: &str) -> Vec<Value> {
 
 async fn activate_latest_version(cluster: &TestCluster) {
     let get_version = async || {
-        cluster.invoke_as_operator("status --json").read_json().await[0]["format_version"].clone()
+        cluster.invoke_as_operator("status --json").run().await.parse_lines()[0]["format_version"]
+            .clone()
     };
     assert_eq!(get_version().await, 1);
     cluster.change_configuration(&format!("--format-version {}", FormatVersion::LATEST)).await;

@@ -30,6 +30,35 @@ fn certificates_hold_only_within_the_positions_of_their_epoch() {
 }
 
 #[test]
+fn a_header_needs_the_format_version_of_its_epoch() {
+    for epoch_version in [FormatVersion::V1, FormatVersion::V2] {
+        let committee = build_committee_with_version(4, 1, epoch_version);
+        for format_version in (0..4).map(FormatVersion) {
+            let header = build_header(&committee, committee.genesis_block(), 0);
+            let certificate = build_certificate(&committee, Header { format_version, ..header }, 4);
+            assert_eq!(certificate.verify(&committee).is_ok(), format_version == epoch_version);
+        }
+    }
+}
+
+#[test]
+fn the_format_version_never_decreases() {
+    for (old, new) in [(1, 1), (1, 2), (2, 2), (2, 1), (2, 3)] {
+        let committee = build_committee_with_version(4, 1, FormatVersion(old));
+        let next =
+            Configuration { format_version: FormatVersion(new), ..build_configuration(4, 2) };
+        let result = sign_configuration_record(&committee, next).verify(&committee);
+        assert_eq!(result.is_ok(), (old..=2).contains(&new), "{old} to {new}");
+    }
+}
+
+#[test]
+fn a_configuration_of_a_later_version_is_refused_before_its_fields() {
+    let error = encoding::decode::<Configuration>(&[3, 0xff]).unwrap_err().to_string();
+    assert!(error.contains("format_version is 3, and this program supports 1 to 2"), "{error}");
+}
+
+#[test]
 fn a_known_epoch_accepts_only_the_same_genesis() {
     let mut epochs = extend_from_genesis(build_epoch_proof(build_record(), 2)).unwrap();
     let mut same_checkpoint = build_epoch_proof(build_record(), 2);

@@ -2,7 +2,7 @@
 //! and an update of `docs/formats.md`.
 
 use nuvale_types::encoding::encode;
-use nuvale_types::fixtures::{derive_host_key, derive_operator_key};
+use nuvale_types::fixtures::{derive_host_key, derive_operator_key, sign_configuration_record};
 use nuvale_types::*;
 
 use crate::samples::*;
@@ -23,6 +23,21 @@ fn build_recovery_proof() -> EpochProof {
     let proof = plan.build_proof(&COMMITTEE, &signatures).unwrap();
     proof.verify(&COMMITTEE).unwrap();
     proof
+}
+
+/// A receipt of an epoch of version 2, with the proof of the epoch of version 1 that activated it.
+fn build_activated_receipt() -> serde_json::Value {
+    let format_version = FormatVersion::V2;
+    let next = Configuration { format_version, ..COMMITTEE.configuration().clone() };
+    let proof = build_epoch_proof(sign_configuration_record(&COMMITTEE, next), 0);
+    let (committee, submission) = (proof.verify(&COMMITTEE).unwrap(), build_submission());
+    let leaf_hashes = [proof.record.compute_leaf_hash(), submission.leaf_hashes()[0]];
+    let (certificate, inclusion_proof) = certify_leaves(&committee, &leaf_hashes, 1);
+    let entry = submission.iter_entries().next().unwrap();
+    let receipt = Receipt { position: Position(1), entry, inclusion_proof, certificate };
+    let mut document = serde_json::to_value(receipt).unwrap();
+    document["epoch_proofs"] = serde_json::json!([proof]);
+    document
 }
 
 #[test]
@@ -54,6 +69,7 @@ fn encodings_match_the_pinned_file() {
         "evidence_hex": const_hex::encode(encode(&build_evidence())),
         "epoch_proof": build_epoch_proof(build_record(), 2),
         "recovery_proof": build_recovery_proof(),
+        "version_2_receipt": build_activated_receipt(),
     });
     let expected: serde_json::Value =
         serde_json::from_str(include_str!("../vectors.json")).unwrap();
