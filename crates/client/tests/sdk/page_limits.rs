@@ -110,8 +110,7 @@ async fn the_end_of_a_stream_needs_only_one_copy_of_its_last_entry() {
 
 #[tokio::test]
 async fn short_entries_that_conflict_with_long_ones_are_rejected_on_a_slow_link() {
-    let (mock, client) = start_slow_cluster(None).await;
-    mock.lock_ledger().limits_payload_bytes = true;
+    let (_mock, client) = start_slow_cluster(None).await;
     let options = StreamOptions { first_sequence: Some(0), ..Default::default() };
     let writer = client.open_stream(STREAM.stream_id, options).await.unwrap();
     let error =

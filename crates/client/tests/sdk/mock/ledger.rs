@@ -19,8 +19,6 @@ pub struct MockLedger {
     pub chain: ChainBuilder,
     pub tree: PartialTree,
     pub page_length: usize,
-    /// Whether `max_payload_bytes` limits a range too, and not only a last entry.
-    pub limits_payload_bytes: bool,
     leaves: Vec<Content>,
     /// Of each submission, with the size that it commits.
     certificates: Vec<(u64, Bytes)>,
@@ -35,7 +33,6 @@ impl MockLedger {
             chain,
             tree,
             page_length: PAGE_LENGTH,
-            limits_payload_bytes: false,
             leaves: Vec::new(),
             certificates: Vec::new(),
             blocks: Vec::new(),
@@ -172,7 +169,7 @@ impl MockLedger {
         }
         let from =
             request.from_sequence.map_or(entries.len().saturating_sub(1), |from| from as usize);
-        let max_bytes = request.max_payload_bytes.filter(|_| self.limits_payload_bytes);
+        let max_bytes = request.max_payload_bytes;
         let mut page_bytes = 0;
         let runs: Vec<_> = (entries.into_iter().skip(from))
             .take_while(|(_, entry)| {
