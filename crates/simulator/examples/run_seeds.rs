@@ -25,11 +25,21 @@ struct Arguments {
     /// Add changes of max_faulty and of members, and disasters during a change
     #[arg(long)]
     reconfigurations: bool,
+    /// Start at format version 1, and let configuration changes activate the latest one
+    #[arg(long)]
+    activation: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { nodes, first_seed, seed_count, joins, long_faults, reconfigurations } =
-        Arguments::parse();
+    let Arguments {
+        nodes,
+        first_seed,
+        seed_count,
+        joins,
+        long_faults,
+        reconfigurations,
+        activation,
+    } = Arguments::parse();
     // By default, each failure is logged when it happens, and the replicas log nothing.
     let filter = EnvFilter::try_from_default_env()
         .unwrap_or_else(|_| EnvFilter::new("nuvale_simulator=error"));
@@ -44,6 +54,7 @@ fn main() -> ExitCode {
     let seeds = first_seed..first_seed.saturating_add(seed_count);
     let summary = run_scenarios(seeds.clone(), |seed| {
         let scenario = Scenario::generate(nodes, seed);
+        let scenario = if activation { scenario.with_activation() } else { scenario };
         let scenario = if joins { scenario.with_joins() } else { scenario };
         let scenario = if reconfigurations { scenario.with_reconfigurations() } else { scenario };
         if long_faults { scenario.with_long_faults() } else { scenario }

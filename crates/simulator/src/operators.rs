@@ -26,6 +26,8 @@ pub enum Change {
     Promote,
     Remove,
     Rekey,
+    /// Activates the latest format version (C11).
+    Activate,
     /// Gives a member another member's key, which nodes refuse (C7).
     ReuseKey,
 }
@@ -77,7 +79,7 @@ impl Simulation {
                 self.may_lose_disk(configuration.nodes[voter_index].id)
             }
             Change::Promote => self.may_promote(),
-            Change::AddStandby | Change::ReuseKey => true,
+            Change::AddStandby | Change::Activate | Change::ReuseKey => true,
         };
         if is_allowed {
             self.submit_change(change, voter_index);
@@ -164,7 +166,13 @@ impl Simulation {
         self.submit_configuration(configuration);
     }
 
-    pub(crate) fn submit_configuration(&mut self, configuration: Configuration) {
+    pub(crate) fn submit_configuration(&mut self, mut configuration: Configuration) {
+        if configuration.format_version < FormatVersion::LATEST
+            && self.environment.random.draw_bool(0.6)
+        {
+            self.environment.coverage.record_event("configuration: Activate");
+            configuration.format_version = FormatVersion::LATEST;
+        }
         let record = Arc::new(sign_configuration_record(self.get_committee(), configuration));
         self.operators.pending = Some((self.environment.now, record));
     }
@@ -180,6 +188,7 @@ impl Simulation {
                 self.hosts.push(Host::new(identity, &mut self.environment));
             }
             Change::Promote => configuration.nodes.append(&mut configuration.standby_nodes),
+            Change::Activate => configuration.format_version = FormatVersion::LATEST,
             Change::Remove => drop(configuration.nodes.remove(index)),
             Change::ReuseKey => {
                 configuration.members[0].key = configuration.members.remove(1).key;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nuvale_consensus::{HeightWindows, VoteRouting};
 use nuvale_types::fixtures::build_configuration;
-use nuvale_types::{CommitRule, Committee, Quorums};
+use nuvale_types::{CommitRule, Committee, FormatVersion, Quorums};
 
 use crate::Fault;
 use crate::random::Random;
@@ -54,6 +54,8 @@ pub struct Scenario {
     pub height_windows: HeightWindows,
     /// By how much the operators may lower `f`. All faults stay within the lowest value.
     pub max_faulty_reduction: usize,
+    /// Of epoch 0. If it is not the latest, any configuration change may activate that.
+    pub format_version: FormatVersion,
 }
 
 impl Scenario {
@@ -75,6 +77,7 @@ impl Scenario {
             min_join_lag_entries: None,
             height_windows: HeightWindows::default(),
             max_faulty_reduction: 0,
+            format_version: FormatVersion::LATEST,
         }
     }
 
@@ -141,6 +144,12 @@ impl Scenario {
         self
     }
 
+    /// Starts at format version 1, and adds the changes that activate the latest one (C11).
+    pub fn with_activation(mut self) -> Self {
+        self.faults.extend([Fault::ConfigurationChange; 2]);
+        Self { format_version: FormatVersion::V1, ..self }
+    }
+
     /// The lowest `f` of any epoch.
     pub fn get_max_faulty(&self) -> usize {
         Quorums::get_highest_max_faulty(self.node_count.into()) - self.max_faulty_reduction
@@ -148,6 +157,7 @@ impl Scenario {
 
     pub(crate) fn build_genesis(&self) -> Committee {
         let mut configuration = build_configuration(self.node_count, MEMBER_COUNT);
+        configuration.format_version = self.format_version;
         // Every node verifies each operator's signature on a configuration record.
         configuration.operators.truncate(2);
         if self.defect == Some(Defect::EnclaveOnly) {
