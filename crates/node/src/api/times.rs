@@ -1,5 +1,6 @@
 //! The methods about block times. Every honest node gives the same answer.
 
+use std::future::ready;
 use std::time::{Duration, UNIX_EPOCH};
 
 use nuvale_api::proto;
@@ -22,10 +23,10 @@ const NEXT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const CURRENT_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A close and an anchor (B5) may take longer than the `wait_ms` that suffices for a node to catch up.
 const MIN_WAIT: Duration = Duration::from_millis(600);
-/// B7 and T1.
+/// B6 and T1.
 const BLOCK_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 
-/// B7: asks the replica for a block, at a rate that no client can raise. The replica limits closes (T1).
+/// B6: asks the replica for a block, at a rate that no client can raise. The replica limits closes (T1).
 pub struct BlockRequester {
     events: EventSender,
     allowed_at: Mutex<Instant>,
@@ -108,9 +109,6 @@ async fn wait_until_complete(
         if close.until_ms >= until_ms {
             break close.size;
         }
-        if call.read_briefly(0, |reader| reader.get_tip_time_ms()).await? >= until_ms {
-            break call.served.ledger.get_certificate().map_or(0, |it| it.checkpoint().size);
-        }
         if now >= deadline {
             return Err(Status::unavailable(format!(
                 "the time range is still open: the nodes have not closed {}, which takes a quorum \
@@ -121,7 +119,7 @@ async fn wait_until_complete(
         // Each call sends its own requests, so that one for a future time delays no other.
         if now >= request_at {
             request_at = now + BLOCK_REQUEST_INTERVAL;
-            requester.request_block(now);
+            requester.events.send_input(Input::RequestClose { until_ms });
         }
         sleep(POLL_INTERVAL).await;
     };
@@ -145,8 +143,7 @@ pub async fn wait_for_next_commit(call: &Call, requester: &BlockRequester) -> Re
     }
     // After a partition, the first commits are those that the node has missed.
     let deadline = Instant::now() + CURRENT_BLOCK_TIMEOUT;
-    let is_current =
-        || call.read_briefly(0, move |reader| Ok(reader.get_tip_time_ms()? >= start_time_ms));
+    let is_current = || ready(Ok(get_header().is_some_and(|it| it.timestamp_ms >= start_time_ms)));
     request_blocks_until(requester, deadline, is_current).await.ok();
     call.check_role()
 }

@@ -44,7 +44,8 @@ impl LedgerReader<'_> {
         let entry_count = search_range(end / 2 + 1..end.min(count), is_late)? as usize;
         let certificate = self.find_earliest_certificate(positions[entry_count - 1].0)?;
         // An outage has delayed the last entry's commit. The first may have committed before it.
-        if entry_count > 1 && certificate.header.timestamp_ms > first_ms + 2 * MAX_GROUP_DURATION_MS
+        if entry_count > 1
+            && certificate.header.timestamp_ms > first_ms.saturating_add(2 * MAX_GROUP_DURATION_MS)
         {
             let certificate = self.find_earliest_certificate(positions[0].0)?;
             let size = self.get_claimed_size(&certificate);

@@ -41,16 +41,6 @@ impl Ledger {
 }
 
 impl LedgerReader<'_> {
-    /// The time in the last committed header of the current epoch, or 0.
-    pub fn get_tip_time_ms(self) -> Result<u64, StorageError> {
-        let last_heights = self.ledger.list_last_heights();
-        let epoch = Epoch(last_heights.len() as u64 - 1);
-        match last_heights[epoch.0 as usize] {
-            0 => Ok(0),
-            height => Ok(self.get_first_header(epoch, height..height + 1)?.timestamp_ms),
-        }
-    }
-
     /// The positions below `size` whose block times are within `times_ms`, in ascending order. `size` is at
     /// most [`Ledger::get_dated_size`].
     pub fn find_positions(
