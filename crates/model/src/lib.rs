@@ -10,10 +10,12 @@
 //! - Nodes with the same kind of host and the same last vote are interchangeable.
 //!
 //! [`rejoin`] has the models of R1 to R4, and [`vote_writes`] that of the writes before a vote (S3).
+//! [`recovery_tail`] has the model of the reports that prove the tail of a recovery (C6).
 
 mod leader_change;
 mod model;
 mod normal_case;
+pub mod recovery_tail;
 pub mod rejoin;
 mod scope;
 mod state;

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nuvale_execution::Recovered;
-use nuvale_types::{Committee, Epoch, EpochChain, EpochProof, Height, NodeId, VerifiedCertificate};
+use nuvale_types::{
+    Block, Committee, Epoch, EpochChain, EpochProof, Header, Height, NodeId, VerifiedCertificate,
+};
 
 use crate::{
     Named, RebuildError, RebuiltChain, Refusal, ReportKind, SurvivorReport, UnprovedTail,
@@ -136,7 +138,7 @@ impl<'input> Survivors<'input> {
     pub fn count_spare_logs(&self, committee: &Committee) -> Result<usize, UnprovedTail> {
         let (mut actual, mut unproved_ids, mut outdated_ids) = (0usize, Vec::new(), Vec::new());
         for (node_id, log) in self.iter_logs().filter(|(id, _)| committee.get_voter(*id).is_ok()) {
-            if self.lacks_certified_vote(node_id, log, committee.epoch()) {
+            if self.lacks_certified_vote(node_id, log, committee) {
                 outdated_ids.push(node_id.0);
             } else if self.reports[&node_id].value.kind == ReportKind::Unproved {
                 unproved_ids.push(node_id.0);
@@ -150,31 +152,54 @@ impl<'input> Survivors<'input> {
         actual.checked_sub(required).ok_or(shortage)
     }
 
-    /// S3: a node logs a block before it votes, so its vote in a certificate of `epoch` shows an earlier copy
-    /// of its log, even if its counter is of the same time.
-    fn lacks_certified_vote(&self, node_id: NodeId, log: &Recovered, epoch: Epoch) -> bool {
+    /// S3: a node logs a block before it votes, so its vote in any certificate or justification shows an
+    /// earlier copy of its log, even if its counter is of the same time.
+    fn lacks_certified_vote(
+        &self,
+        node_id: NodeId,
+        log: &Recovered,
+        committee: &Committee,
+    ) -> bool {
         // C6 has its own rule for a log that has no certificate since its snapshot.
         if log.state.certificate().is_none() && log.state.tip().height > Height(0) {
             return false;
         }
-        let blocks = || log.uncommitted_blocks.iter().map(|it| &it.block);
-        let slots = blocks().map(|block| (block.header.epoch, block.header.height));
+        let epoch = committee.epoch();
+        let slots = iter_blocks(log).map(|block| (block.header.epoch, block.header.height));
         let log_end = slots.fold(log.state.get_epoch_and_height(), Ord::max);
-        let headers = blocks().chain(&log.recent_blocks).map(|block| &block.header);
+        let headers = iter_blocks(log).map(|block| &block.header);
         let last_view = headers.filter(|it| it.epoch == epoch).map(|it| it.view).max();
-        let certificates = self.iter_logs().filter_map(|(_, other)| other.state.certificate());
-        certificates.chain(self.receipts.iter().map(|it| &it.value)).any(|certificate| {
+        let is_unlogged = |header: &Header, height| {
+            header.epoch == epoch && !header.is_recovery() && (epoch, height) > log_end
+        };
+        let is_certified = |certificate: &VerifiedCertificate| {
             // A later view may have discarded the voted block, but none that its certificate commits.
-            let logged_height = match last_view > Some(certificate.header.view) {
+            let height = match last_view > Some(certificate.header.view) {
                 true => certificate.committed_block().height,
                 false => certificate.header.height,
             };
-            certificate.header.epoch == epoch
-                && !certificate.header.is_recovery()
-                && (epoch, logged_height) > log_end
-                && certificate.has_vote_of(node_id)
-        })
+            is_unlogged(&certificate.header, height) && certificate.has_vote_of(node_id)
+        };
+        // A view start, like a vote, needs `prepared` in the log (V5).
+        let is_justified = |Block { header, justification, .. }: &Block| {
+            last_view <= Some(header.view)
+                && is_unlogged(header, header.prepared.height)
+                && justification.as_ref().is_some_and(|justification| {
+                    justification.signatures().iter().any(|signed| signed.node_id == node_id)
+                        && justification.verify(header, committee).is_ok()
+                })
+        };
+        self.receipts.iter().any(|receipt| is_certified(&receipt.value))
+            || self.iter_logs().any(|(_, other)| {
+                other.state.certificate().is_some_and(is_certified)
+                    || iter_blocks(other).any(is_justified)
+            })
     }
+}
+
+fn iter_blocks(log: &Recovered) -> impl Iterator<Item = &Block> {
+    let blocks = log.uncommitted_blocks.iter().map(|it| &it.block).chain(&log.recent_blocks);
+    blocks.map(Arc::as_ref)
 }
 
 /// A report that lacks a recovery of `epochs` may be an input of that recovery, after which its node has

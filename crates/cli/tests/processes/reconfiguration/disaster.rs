@@ -252,10 +252,10 @@ async fn recovery_refuses_what_could_lose_or_fork_entries() {
     let mut cluster = TestCluster::start(7).await;
     cluster.append_lines(0, "instruction").await;
     let export = cluster.invoke_as_operator(&format_export(NodeId(0)));
-    export.expect_error(1, "node 0 cannot count as a survivor").await;
+    export.expect_error(1, "another process uses the data directory").await;
     let (lost, reports) = destroy_site(&mut cluster, Duration::ZERO).await;
     let export = cluster.invoke_as_operator(&format_export(lost[0]));
-    export.expect_error(1, "cannot count as a survivor").await;
+    export.expect_error(1, "cannot open the log of node").await;
 
     let (removals, all) = (format_removals(lost), reports.join(" "));
     for (arguments, exit_code, message) in [

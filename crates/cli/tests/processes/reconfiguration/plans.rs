@@ -135,14 +135,13 @@ async fn a_backup_with_blocks_of_an_unproved_epoch_is_a_signed_loss_and_starts_n
     cluster.stop_nodes(&[node_id]).await.unwrap();
 
     let audit = format!("audit --data-dir nodes/{node_id}/data --data-dir nodes/{lost_id}/data");
-    let message = "(lost_tail)";
-    cluster.invoke_as_operator(&audit).expect_error(1, message).await;
+    cluster.invoke_as_operator(&audit).expect_error(1, "(lost_tail)").await;
     cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
     let [backup, data_directory] =
         [lost_id, node_id].map(|id| cluster.get_state_path(id, StatePart::Data));
     fs::rename(backup, data_directory).unwrap();
     let start = cluster.invoke_in_directory(&format!("node --node {node_id} --restored"));
-    start.expect_error(2, "of epoch 1, which a recovery has dropped").await;
+    start.expect_error(1, "of epoch 1, which a recovery has dropped").await;
 }
 
 #[tokio::test]

@@ -1,9 +1,10 @@
 //! C6: operators resume a ledger whose survivors do not prove its tail, and sign that.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use nuvale_testkit::local_cluster::StatePart;
-use nuvale_types::NodeId;
+use nuvale_types::{MemberId, NodeId};
 use serde_json::{Value, json};
 
 use super::disaster::install_plan;
@@ -43,9 +44,17 @@ async fn clients_and_audits_report_an_acknowledged_entry_that_a_signed_plan_has_
     let outcome = audit.expect_error(1, LOSS_MESSAGE).await;
     assert_eq!(outcome.parse_lines()[0]["finding"]["kind"], "lost_tail");
 
-    // The member's checkpoint file has the certificate of the lost entry.
-    let append = cluster.invoke_as_member(0, "append").with_input("after the recovery\n");
+    // The member's checkpoint file has the certificate of the lost entry. One client learns of the recovery
+    // from the nodes, and the other from cluster.epochs.json.
+    let key_file = cluster.get_directory().get_member_key_file(MemberId(0));
+    let read = (cluster.invoke_from_genesis("read --count 1 --timeout 60s"))
+        .with_path("--key", &key_file)
+        .with_path("--checkpoint-file", key_file.with_added_extension("checkpoint"));
+    read.expect_error(1, LOSS_MESSAGE).await;
+    let append = cluster.invoke_as_member(0, "append -").with_input("after the recovery");
     append.expect_error(1, LOSS_MESSAGE).await;
+    fs::remove_file(key_file.with_added_extension("checkpoint")).unwrap();
+    assert_eq!(get_numbers(&cluster.append_lines(0, "after the recovery").await, "position"), [2]);
 }
 
 #[tokio::test]
@@ -80,6 +89,31 @@ async fn a_standby_node_alone_resumes_the_ledger() {
     let edits = cluster.generate_nodes(&[5, 6, 7]).await
         + " --replace 0=4 --replace 1=5 --replace 2=6 --replace 3=7 --accept-unproved-tail";
     install_plan(&cluster, &["4.report".into()], &edits).await;
+    cluster.start_and_wait().await;
+    receipts.extend(cluster.append_lines(0, "after the recovery").await);
+    assert_eq!(get_numbers(&receipts, "position"), [0, 3]);
+    cluster.verify_from_genesis(&receipts).await;
+}
+
+/// Every node of the new epoch is destroyed after the change.
+#[tokio::test]
+async fn a_node_that_the_last_change_has_removed_resumes_the_ledger() {
+    let (mut cluster, node_id) = (TestCluster::start(5).await, NodeId(4));
+    let mut receipts = cluster.append_lines(0, "before the change").await;
+    cluster.prepare_change("--remove 4").await;
+    cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
+    cluster.wait_for_log(node_id, "entered epoch epoch=1").await;
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    cluster.kill_all_nodes();
+    check_export(invoke_export(&cluster, node_id, ""), None).await;
+    let part = BTreeMap::from([("nodes", [&cluster.get_genesis().nodes[4]])]);
+    fs::write(cluster.resolve_path("node-4.toml"), toml::to_string(&part).unwrap()).unwrap();
+    let edits = cluster.generate_nodes(&[5, 6, 7]).await
+        + " --add node-4.toml --replace 0=4 --replace 1=5 --replace 2=6 --replace 3=7";
+    let plan =
+        cluster.invoke_as_operator(&format!("recovery plan --output plan.json {edits} 4.report"));
+    plan.expect_error(1, "epoch 1 has 0 survivors").await;
+    install_plan(&cluster, &["4.report".into()], &(edits + " --accept-unproved-tail")).await;
     cluster.start_and_wait().await;
     receipts.extend(cluster.append_lines(0, "after the recovery").await);
     assert_eq!(get_numbers(&receipts, "position"), [0, 3]);
