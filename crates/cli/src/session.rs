@@ -58,7 +58,7 @@ impl Session {
 
     /// Nodes give epoch proofs to a host key too, which has no client role.
     pub async fn fetch_epochs(options: &ClientOptions) -> anyhow::Result<Arc<EpochChain>> {
-        let client = Self::load(options).or_usage_error()?.client;
+        let client = Self::load(options)?.client;
         client
             .refresh_epochs()
             .await
@@ -70,7 +70,7 @@ impl Session {
     /// Loads the files that `options` name. Connects only if the known epochs lack the key or the
     /// pinned node.
     async fn connect(options: &ClientOptions) -> anyhow::Result<Self> {
-        let session = Self::load(options).or_usage_error()?;
+        let session = Self::load(options)?;
         session.client.get_role().await.with_context(|| {
             format!(
                 "the key {:?} is unknown to this ledger; check --key and --cluster",
@@ -88,11 +88,12 @@ impl Session {
 
     /// Contacts no node, and accepts a key without a client role.
     pub fn load(options: &ClientOptions) -> anyhow::Result<Self> {
-        let mut epochs = options.cluster.load_epochs()?;
-        let (key, epoch_in_file) = (options.load_key()?, epochs.current().epoch());
+        let mut epochs = options.cluster.load_epochs().or_usage_error()?;
+        let (key, epoch_in_file) = (options.load_key().or_usage_error()?, epochs.current().epoch());
         let mut checkpoint_file =
-            CheckpointFile::new(&options.get_checkpoint_path(), epochs.ledger_id())?;
-        let saved = checkpoint_file.load(&mut epochs)?;
+            CheckpointFile::new(&options.get_checkpoint_path(), epochs.ledger_id())
+                .or_usage_error()?;
+        let saved = checkpoint_file.load(&mut epochs).or_usage_error()?;
         let (uncertified, saved_epoch) =
             (saved.iter().find(|it| it.certificate.is_none()), epochs.current().epoch());
         let client_options = nuvale_client::ClientOptions {

@@ -1,0 +1,76 @@
+# A recovery proves its tail, or operators sign that it does not
+
+## Problem
+
+Three switches let `recovery plan` drop acknowledged entries with exit code 0, and left no trace in the ledger:
+
+| Switch | The operator's statement | How it was false |
+|---|---|---|
+| `export --ignore-counter` | The log was neither wiped nor restored | A crash had lost the last write with the counter, or a restore was undeclared |
+| Deleting `log.dirty` | The same, after a crash of 0.3.0 | The last blocks were only in the counter file |
+| `plan --confirm-empty-epoch` | No member has a receipt of the next epoch | One of 400 members was not asked |
+
+No operator can know either statement. Three process tests reproduced the losses as expected failures, and five releases had added
+checks around the switches (`log.incomplete`, saved commit proofs in reports, a refusal in `install`). In the other direction, too few
+survivors or an undecided fork left no way to resume. All these checks were in the command line, so the simulator, which had its own
+planner, never ran them.
+
+## Decision
+
+`crates/recovery` has `build_report` and `plan_recovery`, without I/O or a clock, and both programs call them. There is one rule: a plan needs
+`n - quorum + 1` logs that their counters prove complete, in each epoch that it ends. Every other case is an *unproved tail*: too few reports,
+a pending change with too few voters, an undecided fork, a receipt that the chain lacks. One option accepts it, and the operators sign that.
+
+## Options
+
+The model is `crates/model/src/recovery_tail.rs`: five nodes, one change, and any number of lost counters and undeclared restores of logs. The chosen rule
+holds in 3,671,280 states for a replacement, and in 913,752 for a removal. Each rejected rule below is a mutation that fails.
+
+### Which logs without a counter count
+
+| Rule | Result |
+|---|---|
+| All, on the operator's word (0.7.0) | One old log loses an entry silently |
+| All but `f`, with no switch | Sound while at most `f` disks are old. But a backup has no counter, so restoring all nodes from backups without the marker gives `n` such logs, and the plan succeeds with no switch at all. That is worse than 0.7.0 in the most ordinary disaster |
+| **None** | Needs no assumption on the number of old logs. The cost: a ledger whose nodes all lose only their counters keeps every entry, and still gets the mark |
+
+The second rule was the first design. With the third, a restored, wiped, damaged or dirty log and a missing counter are all one kind of report. So
+`export` need not refuse them, their blocks are kept, and `log.incomplete` has no reader.
+
+### A pending change with too few of its voters
+
+The first design was a *handover*: no node signs a view start in a new epoch until a quorum of the old voters confirms that the epoch proof is durable.
+Survivors without the proof would then show that the epoch is empty. It was modelled, and not built:
+
+- It keeps no additional entry. If the new epoch has entries and too few of its voters survive, they are lost either way, and the survivors only know
+  more about why. Its whole gain is a plan without the mark when the change had not started.
+- A committed epoch with all its voters running could stall for good, whenever the old quorum fails just after the commit, as when a site is replaced
+  because it is failing. Removed and rekeyed nodes would become necessary for liveness.
+- A confirmation is no vote, so no counter records it. One undeclared restore of a log then makes the plan call an epoch with entries empty, which is the
+  mutation `TrustsHandover`. Fixing that needs a new enclave request, also on removed nodes.
+- Changes that earlier releases have logged would need the signed mark anyway.
+
+### Where the mark is
+
+| Place | Result |
+|---|---|
+| A signed file beside the plan, like lost ranges | Nodes must spread it and clients must fetch it. A faulty node can withhold it, and an offline verifier never has it |
+| A new header field or control record | Changes the bytes of every header, or adds a record that ordinary blocks must refuse |
+| **The nonce of the recovery block's batch** | It was fixed at 0, and the signed header covers it. So every epoch proof has the mark, with no new message or file. Clients of 0.7.0 reject a marked proof, which is right, because they could not report it |
+
+An undecided fork drops both branches. Keeping one would save its entries half of the time, but a receipt of the other could then lie below the plan's size
+and verify offline.
+
+### A machine that is restored with its counter
+
+Its state equals that of a machine that stopped earlier, so only a later signature of that node in other hands shows it. `plan` already read each report's newest
+certificate. It now also reads the justifications of all reported blocks, which have other signers. A record in the data directory would add nothing, because it goes back with the log.
+If every other survivor was down since the image, only a receipt remains. `RestoresWholeMachine` shows that in the model, and the threat model lists it.
+
+## What failed on the way
+
+- The simulator's first run with the real planner refused an honest-looking report as stale. It was a tampered one that hid an epoch, which `plan` names correctly, and the simulator did not expect that refusal.
+- After a second plan had ended an unstarted epoch, a simulated power loss restarted the lost hosts, which were a quorum of that epoch and committed in it. The assumption that lost nodes never run again
+  is needed exactly when the tail is unproved, and the simulator now keeps it there.
+- A client whose checkpoint was dropped would have waited for a size that no node had. It now compares its checkpoints with each marked epoch end.
+- A restored backup with dropped blocks joined, voted, and never completed its history. Truncating it would destroy the only copy of lost entries, so the node refuses to start.
