@@ -28,15 +28,16 @@ impl Attachment {
 }
 
 impl Recovered {
-    /// Adds the blocks that a crash has kept from the log. `attachments` are oldest first. A log that
-    /// lacks a block that was durable is old or empty (R4). It gets no block, and so stays recognizable.
-    pub fn add_attached_blocks(&mut self, attachments: &[Attachment]) {
+    /// Adds and returns the blocks that a crash has kept from the log, each after its parent. `attachments`
+    /// are oldest first. A log that lacks a block that was durable is old or empty (R4). It gets no block,
+    /// and so stays recognizable.
+    pub fn add_attached_blocks(&mut self, attachments: &[Attachment]) -> Vec<Arc<FullBlock>> {
         let (committee, tip) = (self.state.committee(), self.state.tip());
         let height = self.uncommitted_blocks.last().map_or(tip.height, |block| block.id.height);
         if attachments.last().and_then(Attachment::find_durable_end)
             > Some((committee.epoch(), height))
         {
-            return;
+            return Vec::new();
         }
         let uncommitted = self.uncommitted_blocks.iter().map(|block| block.id.digest);
         let mut digests: BTreeSet<_> = uncommitted.chain([tip.digest]).collect();
@@ -48,8 +49,9 @@ impl Recovered {
                 && digests.insert(block.id.digest)
         };
         let blocks = attachments.iter().flat_map(|attachment| &attachment.blocks);
-        self.unlogged_blocks = blocks.filter(is_unlogged).cloned().collect();
-        self.uncommitted_blocks.extend_from_slice(&self.unlogged_blocks);
+        let unlogged_blocks = Vec::from_iter(blocks.filter(is_unlogged).cloned());
+        self.uncommitted_blocks.extend_from_slice(&unlogged_blocks);
         self.uncommitted_blocks.sort_by_key(|block| block.id.height);
+        unlogged_blocks
     }
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use nuvale_api::files::check_exists;
 use nuvale_consensus::{Input, Output, lacks_last_vote};
 use nuvale_enclave::{Counter, Request};
-use nuvale_execution::{LogRecord, Recovered};
+use nuvale_execution::Recovered;
 use nuvale_storage::get_dirty_marker_file;
 use nuvale_types::Epoch;
 
@@ -42,9 +42,7 @@ pub struct DirtyMarker {
     /// The counter's epoch, until the log has reached it.
     needed_epoch: Option<Epoch>,
     total_record_count: u64,
-    /// The attached blocks that the replica has yet to append. They precede every other block.
-    unlogged_block_count: usize,
-    /// Up to the last attached block, or the start of `needed_epoch`.
+    /// Up to the start of `needed_epoch`.
     appended_record_count: u64,
     durable_record_count: u64,
 }
@@ -58,7 +56,6 @@ impl DirtyMarker {
             needs_vote: counter.has_lost_state || lacks_last_vote(recovered, counter),
             needed_epoch: find_unlogged_epoch(recovered, counter),
             total_record_count: 0,
-            unlogged_block_count: recovered.unlogged_blocks.len(),
             appended_record_count: 0,
             durable_record_count: 0,
         };
@@ -83,10 +80,6 @@ impl DirtyMarker {
                 (self.needed_epoch, self.appended_record_count) = (None, self.total_record_count);
                 self.remove_if_clean();
             }
-            Output::Append(record) if self.unlogged_block_count > 0 => {
-                self.appended_record_count += 1;
-                self.unlogged_block_count -= usize::from(matches!(record, LogRecord::Block(_)));
-            }
             // R2: a standby node clears its lost state without a vote.
             Output::CallEnclave(_, Request::Vote { .. } | Request::ClearLostState { .. }) => {
                 self.needs_vote = false;
@@ -100,7 +93,6 @@ impl DirtyMarker {
     fn remove_if_clean(&mut self) {
         let is_clean = !self.needs_vote
             && self.needed_epoch.is_none()
-            && self.unlogged_block_count == 0
             && self.durable_record_count >= self.appended_record_count;
         for path in self.paths.extract_if(.., |_| is_clean) {
             if let Err(error) = std::fs::remove_file(&path) {

@@ -10,7 +10,7 @@ use anyhow::Context as _;
 use nuvale_api::files::{ClusterDirectory, check_exists, replace_file};
 use nuvale_consensus::{Input, Replica, StateMachine, TestSwitch};
 use nuvale_enclave::{Counter, ProcessError};
-use nuvale_execution::Attachment;
+use nuvale_execution::{Attachment, LogRecord};
 use nuvale_storage::{DeferrableParts, RetainedLock, Storage, StorageError, StorageOptions};
 use nuvale_types::{Committee, Epoch, EpochChain, NodeId, NodeIdentity, SigningKey};
 use tokio::net::TcpListener;
@@ -118,7 +118,8 @@ impl Resources {
         // The counter is read under the data directory's lock, so no other node moves it afterward.
         let OpenedSession { session, identity, counter, attachments } =
             options.open_session(&epochs, is_restored)?;
-        storage.recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
+        let attached_blocks =
+            storage.recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
         // R2: the enclave has recorded the loss durably, so later starts need no declaration.
         if is_restored && counter.has_lost_state {
             record_restore(&options.data_directory, has_restore_marker);
@@ -127,6 +128,10 @@ impl Resources {
             let check = options.build_check(&epochs);
             check.check_unowned_counter(&counter, &storage.recovered, &options.data_directory)?;
         }
+        (storage.log.migrate_records(attached_blocks.into_iter().map(LogRecord::Block).collect()))
+            .context(
+                "cannot log the blocks that release 0.3.0 has left in the counter file (S3)",
+            )?;
         if let Some(vote) = counter.last_vote
             && counter.epoch == storage.recovered.state.committee().epoch()
             && let Err(error) = storage.ledger.restore_vote_chain(

@@ -27,7 +27,5 @@ pub fn read_unlogged_blocks(data_directory: &Path, replay: &Replay) -> Option<Ve
     let Some((_, attachments)) = counter.filter(|(counter, _)| !counter.has_lost_state) else {
         return is_clean.then(Vec::new);
     };
-    let mut recovered = replay.clone().finish();
-    recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
-    Some(recovered.unlogged_blocks)
+    Some(replay.clone().finish().add_attached_blocks(&Attachment::decode_all(&attachments)))
 }

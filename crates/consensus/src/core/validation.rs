@@ -125,11 +125,6 @@ impl Core {
         Ok(ValidatedBlock { full_block, is_replayed, certificate })
     }
 
-    /// S3: logs a block that a restart has found only in the attachments of release 0.3.0.
-    pub fn log_attached_block(&mut self, block: Arc<FullBlock>, outbox: &mut Outbox) {
-        self.log.append_record(LogRecord::Block(block), outbox);
-    }
-
     pub fn restore_committed_block(&mut self, block: Arc<Block>) {
         self.chain.restore_committed_block(block);
     }

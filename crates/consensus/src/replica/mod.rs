@@ -76,8 +76,7 @@ impl Replica {
         evidence: &[VerifiedEvidence],
         now: Timestamp,
     ) -> Self {
-        let Recovered { state, mut recent_blocks, uncommitted_blocks, last_votes, unlogged_blocks } =
-            recovered;
+        let Recovered { state, mut recent_blocks, uncommitted_blocks, last_votes, .. } = recovered;
         let config = EpochConfig::new(state.committee().clone(), &options);
         let windows = config.settings.height_windows;
         let lowest_height = state.tip().height.0.saturating_sub(windows.restored_height_count);
@@ -106,9 +105,6 @@ impl Replica {
         };
         replica.update_excluded_leaders();
         replica.observe_replayed_blocks(&recent_blocks);
-        for block in unlogged_blocks {
-            replica.core.log_attached_block(block, &mut replica.environment.outbox);
-        }
         for block in uncommitted_blocks {
             replica.restore_block(block);
         }

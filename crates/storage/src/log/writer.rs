@@ -1,6 +1,8 @@
 //! The queue from consensus to the log's thread.
 
+use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use crossbeam_channel::Receiver;
 use nuvale_execution::LogRecord;
@@ -22,6 +24,9 @@ pub struct LogWriter {
     end: LogOffset,
     segment_bytes: u32,
     worker: Worker<Append>,
+    /// The records of [`Self::migrate_records`], which `on_durable` does not count.
+    migrated_count: Arc<AtomicU64>,
+    migration_done: Receiver<()>,
 }
 
 impl LogWriter {
@@ -32,7 +37,17 @@ impl LogWriter {
     ) -> Result<Self, StorageError> {
         let preallocator = Preallocator::start(log.open_segments.clone(), options)?;
         let end_recorder = start_end_recorder(log.clone())?;
-        let thread_log = log.clone();
+        let (migrated_count, (done_sender, migration_done)) =
+            (Arc::new(AtomicU64::new(0)), crossbeam_channel::bounded(1));
+        let (thread_log, thread_migrated_count) = (log.clone(), migrated_count.clone());
+        let mut on_durable = move |result: Result<u64, StorageError>| {
+            let migrated_count = thread_migrated_count.load(Ordering::SeqCst);
+            match result {
+                Ok(count) if count < migrated_count => {}
+                Ok(count) if count == migrated_count && count > 0 => drop(done_sender.try_send(())),
+                result => on_durable(result.map(|count| count - migrated_count)),
+            }
+        };
         let worker = Worker::spawn("log-write", crossbeam_channel::unbounded(), move |appends| {
             let result = write_appends(&thread_log, &appends, preallocator, &mut on_durable);
             if let Err(error) = result {
@@ -40,7 +55,19 @@ impl LogWriter {
             }
             drop(end_recorder);
         })?;
-        Ok(Self { end: log.get_durable_end(), log, segment_bytes: options.segment_bytes, worker })
+        let (end, segment_bytes) = (log.get_durable_end(), options.segment_bytes);
+        Ok(Self { end, log, segment_bytes, worker, migrated_count, migration_done })
+    }
+
+    /// Appends `records` that an earlier release has left outside the log, and waits until they are durable.
+    /// It must precede every other append, so the caller of [`Self::append`] finds them as if replayed.
+    pub fn migrate_records(&mut self, records: Vec<LogRecord>) -> io::Result<()> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        self.migrated_count.store(records.len() as u64, Ordering::SeqCst);
+        self.append(records);
+        self.migration_done.recv().map_err(|_| io::Error::other("a write of the log has failed"))
     }
 
     /// Queues `records` without waiting for the disk. The caller bounds the queue, by appending

@@ -37,6 +37,22 @@ fn directory_in_use_or_of_another_ledger_is_refused() {
 }
 
 #[test]
+fn migrated_records_are_durable_at_once_and_are_not_counted() {
+    let (directory, history) = (tempdir().unwrap(), History::with_blocks(2));
+    let [migrated, appended] = [0, 1].map(|index| build_records(&history.commits[index]));
+    let (migrated_count, appended_count) = (migrated.len(), appended.len() as u64);
+    let mut node = TestNode::open(directory.path(), build_options());
+    node.storage.log.migrate_records(migrated).unwrap();
+    assert_eq!(read_records(directory.path()).len(), migrated_count);
+    node.durable_counts.try_recv().unwrap_err();
+
+    node.storage.log.append(appended);
+    let counts = node.durable_counts;
+    drop(node.storage);
+    assert_eq!(counts.try_iter().last().unwrap().unwrap(), appended_count);
+}
+
+#[test]
 fn newer_format_version_is_refused_and_left_unchanged() {
     let directory = tempdir().unwrap();
     History::with_blocks(1).write_to(directory.path(), 0);
