@@ -9,6 +9,7 @@ use nuvale_types::{FormatVersion, NodeId};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use super::activate_latest_version;
+use super::stored_data::{check_nodes, open_cluster_fixture};
 use crate::support::{EXECUTABLE, Load, Outcome, TIMEOUT, TestCluster, wait_until};
 
 const PREVIOUS_VERSION: &str = "0.7.0";
@@ -100,6 +101,17 @@ async fn its_clients_work_through_an_upgrade_node_by_node() {
     }
     assert!(!outputs[0].is_empty());
     assert_eq!(outputs[0], outputs[1]);
+}
+
+#[tokio::test]
+#[ignore = "needs NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
+async fn its_clients_read_evidence_archived_entries_and_earlier_epochs_from_upgraded_nodes() {
+    let (_guard, mut cluster) = open_cluster_fixture(PREVIOUS_VERSION).await;
+    cluster.client_executable = get_previous_executable();
+    cluster.start_all_nodes().unwrap();
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    let receipts = cluster.append_lines(3, "after the upgrade").await;
+    check_nodes(&cluster, &receipts).await;
 }
 
 #[tokio::test]

@@ -32,7 +32,7 @@ async fn check_files_offline(cluster: &TestCluster) {
 }
 
 /// Expects each node to serve every stored entry with its time, and the stored evidence.
-async fn check_nodes(cluster: &TestCluster, new_receipts: &[Value]) {
+pub async fn check_nodes(cluster: &TestCluster, new_receipts: &[Value]) {
     let receipts = [&read_lines(cluster, "expected/receipts.jsonl"), new_receipts].concat();
     cluster.verify_from_genesis(&receipts).await;
     cluster.audit_running_nodes("--receipts verified.jsonl").await;
@@ -69,12 +69,17 @@ fn assert_no_damage(cluster: &TestCluster) {
     }
 }
 
-async fn check_cluster_fixture(release: &str) {
-    let (_guard, mut cluster) = open_fixture(&format!("releases/{release}-cluster.tar.xz")).await;
+pub async fn open_cluster_fixture(release: &str) -> (impl Sized + use<>, TestCluster) {
+    let (guard, cluster) = open_fixture(&format!("releases/{release}-cluster.tar.xz")).await;
     let settings_file = cluster.get_directory().get_settings_file(NodeId(0));
     let archive_url = format!("file://{}", cluster.resolve_path("archive").display());
     let settings = fs::read_to_string(&settings_file).unwrap().replace("ARCHIVE_URL", &archive_url);
     fs::write(settings_file, settings).unwrap();
+    (guard, cluster)
+}
+
+async fn check_cluster_fixture(release: &str) {
+    let (_guard, mut cluster) = open_cluster_fixture(release).await;
     check_files_offline(&cluster).await;
 
     cluster.start_all_nodes().unwrap();
