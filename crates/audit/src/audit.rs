@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::Arc;
 
-use nuvale_execution::{ExecutedBlock, LogRecord, Replay};
+use nuvale_execution::{CommittedState, ExecutedBlock, LogRecord, LostRange, Replay};
 use nuvale_storage::LogOffset;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Committee, Epoch, EpochChain, Height, VerifiedCertificate};
@@ -25,6 +25,9 @@ use crate::{
 /// Where a block is in the ledger's chain.
 pub(crate) type Slot = (Epoch, Height);
 
+/// Each lost range, with the state of its `resume`.
+pub type ResumeStates = Arc<[(LostRange, CommittedState)]>;
+
 pub struct Audit {
     pub genesis: Committee,
     /// At least one copy of the ledger.
@@ -32,6 +35,8 @@ pub struct Audit {
     pub expectations: Expectations,
     /// An earlier audit, which the ledger must extend.
     pub earlier: Option<AuditCheckpoint>,
+    /// J7: of the verified signed losses. The audit reports such a gap, and continues after it.
+    pub losses: ResumeStates,
     /// Verifies the prefix of `earlier` again.
     pub is_full: bool,
     /// Limits how fast each source is read. By default only a busy node is read more slowly.
@@ -46,6 +51,7 @@ impl Audit {
             sources,
             expectations: Expectations::default(),
             earlier: None,
+            losses: Arc::default(),
             is_full: false,
             max_bytes_per_second: None,
         }
@@ -74,7 +80,7 @@ impl Audit {
             let throttle = Throttle::new(self.max_bytes_per_second, source.build_length_probe()?);
             let (throttle, replay) = (Arc::new(throttle.into()), Replay::new(start.state.clone()));
             let pipeline = Pipeline::start(items, replay, pool.clone(), source_count, throttle)?;
-            LedgerCopy::new(source, pipeline, start.state.clone())
+            LedgerCopy::new(source, pipeline, start.state.clone(), self.losses.clone())
         };
         let copies = self.sources.iter().zip(all_items).map(start_copy);
         let mut comparison = Comparison {

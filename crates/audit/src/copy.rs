@@ -1,5 +1,7 @@
 //! Replays one copy of the ledger, and finds its first bad position.
 
+mod gaps;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Display;
 use std::ops::Range;
@@ -13,7 +15,7 @@ use nuvale_storage::{
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Batch, Header, VerifiedVotes};
 
-use crate::audit::Slot;
+use crate::audit::{ResumeStates, Slot};
 use crate::chunk::{Chunk, CommittedBlock, ReplayedPart};
 use crate::failover::Failover;
 use crate::pipeline::{Pipeline, get_item_bytes};
@@ -48,6 +50,9 @@ pub(crate) struct LedgerCopy {
     pub gaps: Vec<(Slot, Range<u64>)>,
     /// See [`DirectorySource::list_gap_ends`].
     pending_gap_ends: std::vec::IntoIter<(CommittedState, DirectorySource)>,
+    /// Since the last gap.
+    source: Source,
+    losses: ResumeStates,
     pipeline: Pipeline,
     failover: Option<Failover>,
     replay: Replay,
@@ -71,6 +76,7 @@ impl LedgerCopy {
         source: &Source,
         pipeline: Pipeline,
         state: CommittedState,
+        losses: ResumeStates,
     ) -> Result<Self, AuditError> {
         let gap_ends = match source {
             Source::Directory(source) => source.list_gap_ends(state.epochs())?,
@@ -87,6 +93,8 @@ impl LedgerCopy {
                 Source::Directory(source) if !source.is_archive => Some(source.path.clone()),
                 _ => None,
             },
+            source: source.clone(),
+            losses,
             pipeline,
             replay: Replay::new(state),
             pending_items: Default::default(),
@@ -119,7 +127,9 @@ impl LedgerCopy {
             match self.apply_next_item() {
                 Ok(has_item) => self.has_ended = !has_item,
                 Err(interruption) => {
-                    self.continue_on_another_node(interruption)?;
+                    if !self.skip_signed_loss(&interruption)? {
+                        self.continue_on_another_node(interruption)?;
+                    }
                     self.has_ended = false;
                 }
             }
@@ -139,7 +149,9 @@ impl LedgerCopy {
             Ok(Some(Chunk { items, replayed: Some(part) })) => self.apply_part(part, items),
             Ok(Some(Chunk { items, replayed: None })) => self.pending_items = items.into_iter(),
             Ok(None) => match self.pending_gap_ends.next() {
-                Some((state, source)) => self.continue_after_gap(state, &source)?,
+                Some((state, source)) => {
+                    self.continue_after_gap(state, Source::Directory(source))?
+                }
                 // No certificate confirms the snapshot after the last gap.
                 None if self.state().certificate().is_none()
                     && self.state().tip().height.0 > 0
@@ -156,32 +168,6 @@ impl LedgerCopy {
             Err(error) => Err(error)?,
         }
         Ok(true)
-    }
-
-    /// `next` is untrusted, so a gap counts as empty only if it changes nothing that is verified.
-    fn continue_after_gap(
-        &mut self,
-        next: CommittedState,
-        source: &DirectorySource,
-    ) -> Result<(), Interruption> {
-        self.check_uncertified_blocks()?;
-        let (state, checkpoint) = (self.state(), next.tip().checkpoint);
-        let is_empty = checkpoint == state.tip().checkpoint
-            && next.get_epoch_and_height() >= state.get_epoch_and_height()
-            && next.committee().epoch() == state.committee().epoch()
-            && next.committee().configuration() == state.committee().configuration()
-            && next.streams() == state.streams();
-        if checkpoint.size > self.get_size() {
-            self.gaps.push((next.get_epoch_and_height(), self.get_size()..checkpoint.size));
-        } else if !is_empty {
-            return Err(AuditError::from(StorageError::MissingHistory).into());
-        }
-        self.pipeline.restart(source.read_from(LogOffset::START)?, Replay::new(next.clone()))?;
-        (self.replay, self.uncommitted_bytes) = (Replay::new(next), Default::default());
-        self.recent_records.clear();
-        // Its first record resets this.
-        self.lacks_later_segments = true;
-        Ok(())
     }
 
     /// S3: continues a crashed node's log with the blocks that only its enclave has.

@@ -10,7 +10,9 @@ mod encoding;
 mod execute;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
+mod history_report;
 mod join_snapshot;
+mod loss;
 mod replay;
 mod validate;
 
@@ -19,7 +21,12 @@ pub use block_builder::{BatchEffect, BlockBuilder};
 pub use close_state::CloseState;
 pub use committed::{Commit, CommittedState, StreamTable};
 pub use execute::{AppendedSubmission, ExecutedBlock, Execution, FullBlock, Seal};
+pub use history_report::{Boundary, BoundaryProof, HistoryReport};
 pub use join_snapshot::{JoinSnapshot, SnapshotId};
+pub use loss::{
+    BlockKey, LossDeclaration, LostRange, LostRanges, MAX_LOSS_BYTES, SignedLoss, get_next_key,
+    merge_ranges,
+};
 pub use replay::{Forecast, LogRecord, LoggedVotes, RECENT_BLOCK_COUNT, Recovered, Replay};
 pub use validate::{
     Ancestry, check_batch_vote_rules, check_justification_kind, check_vote_rules, validate_block,

@@ -44,8 +44,8 @@ use crate::full_disk::retry_while_disk_is_full;
 use crate::health::{DiskCheck, HealthSources, Probe, SharedHealth};
 use crate::ingress::Ingress;
 use crate::join::{
-    AcceptedLosses, AdoptedSnapshot, Adoption, Backfill, IdleReplica, JoinService, build_joiner,
-    run_deferred_replays,
+    AdoptedSnapshot, Adoption, Backfill, IdleReplica, JoinService, LossExchange, SignedLosses,
+    build_joiner, run_deferred_replays,
 };
 use crate::log_gaps::wait_for_missing_blocks;
 use crate::membership::Membership;
@@ -72,7 +72,7 @@ const MAX_VOTER_WRITE_AGE_MS: u32 = 5000;
 /// What the process should do after [`run_node`].
 pub enum NodeExit {
     Stop,
-    /// The node has adopted a snapshot (J3, J6), missed epochs (C10) or rebuilt an index, which take effect
+    /// The node has adopted a snapshot (J3, J7), missed epochs (C10) or rebuilt an index, which take effect
     /// at its next start.
     Restart,
 }
@@ -90,11 +90,15 @@ pub async fn run_node(
         (Clock::start(), Arc::new(Metrics::new()), SharedHealth::default());
     let mut monitor = start_monitor(&options, clock, &metrics, &health)?;
     let mut shutdown = Box::pin(shutdown);
-    let (options, Resources { storage, epochs, enclave, counter }) = tokio::select! {
+    let (options, Resources { mut storage, epochs, enclave, counter }) = tokio::select! {
         opened = open_resources(options, &events, &health) => opened?,
         // A start survives a crash at any point, so it need not finish.
         () = &mut shutdown => return Ok(NodeExit::Stop),
     };
+    let cluster_file = options.directory.get_cluster_file();
+    let losses =
+        Arc::new(SignedLosses::load_files(&cluster_file, &options.data_directory, &epochs));
+    storage.apply_lost_ranges(&losses.get_ranges());
     let file = StatementFile::new(&options.data_directory);
     let mut statement_writer =
         StatementWriter { file, ledger: storage.ledger.clone(), events: events.clone() };
@@ -175,7 +179,7 @@ pub async fn run_node(
         host: wiring.build_host(log, dirty_marker, evidence, enclave, commits, store_requests),
     };
     wiring.outcomes.push(spawn_thread("consensus", || driver_thread.run()).boxed());
-    let joins = wiring.start_join(&epochs, joiner, min_snapshot_size, history, deferred_replays);
+    let joins = wiring.start_join(losses, joiner, min_snapshot_size, history, deferred_replays);
     let fail_after_panic = |name| Err(anyhow::anyhow!("the {name} thread panicked"));
     wiring.outcomes.push(nuvale_storage::wait_for_worker_panic().map(fail_after_panic).boxed());
     wiring.start_peers(listeners.peers, listeners.limits, epochs, joins, driver)?;
@@ -349,27 +353,26 @@ impl Wiring {
 
     fn start_join(
         &mut self,
-        epochs: &EpochChain,
+        losses: Arc<SignedLosses>,
         joiner: Option<Joiner>,
         min_snapshot_size: Option<u64>,
         history: Vec<HistoryWriter>,
         deferred_replays: Vec<DeferredReplay>,
     ) -> Arc<JoinService> {
         let recorder = self.snapshot_recorder.clone();
-        let NodeOptions { directory, data_directory, .. } = &*self.options;
-        let losses = Arc::new(AcceptedLosses::load_files(
-            &directory.get_cluster_file(),
-            data_directory,
-            epochs,
-        ));
-        let (service, [client, history_client, repair_client]) = JoinService::start(
+        let (service, [client, history_client, repair_client, loss_client]) = JoinService::start(
             self.clock,
             self.ledger.clone(),
             self.peers.clone(),
             recorder,
             losses.clone(),
-            !deferred_replays.is_empty(),
         );
+        let exchange = LossExchange {
+            client: loss_client,
+            ledger: self.ledger.clone(),
+            losses: losses.clone(),
+        };
+        self.start_worker("losses", move || match exchange.run() {});
         let repairer = Repairer {
             client: repair_client,
             events: self.events.clone(),
@@ -417,7 +420,6 @@ impl Wiring {
             let backfill = Backfill {
                 client: history_client,
                 losses,
-                node_id: self.options.node_id,
                 ledger: self.ledger.clone(),
                 data_directory: self.options.data_directory.clone(),
                 events: self.events.clone(),

@@ -22,7 +22,7 @@ pub enum PageCertificates {
     /// Also those that the log has between the blocks. They give the peer's later receipts the time
     /// of their entries, and cost further reads.
     Logged,
-    /// Like `Logged`, for a page that starts before a lost block, whose object may have held certificates.
+    /// Like `Logged`, for a page that starts before a lost block, whose damage may extend to the certificates.
     Undamaged,
     /// The peer repairs its log and knows the digests, so the blocks need not be committed here.
     Unneeded,
@@ -107,13 +107,12 @@ impl StoredBlocks {
         for index in (0..stored.blocks.len()).filter(|_| has_logged) {
             let header = &stored.blocks[index].block.header;
             match self.ledger.get_reader().read_certificates_after(header) {
-                Err(error) if error.is_archive_damage() && index > 0 => {
+                Err(error) if is_damage(&error) && index > 0 => {
                     stored.blocks.truncate(index);
                     stored.certificate = None;
                     break;
                 }
-                Err(error)
-                    if error.is_archive_damage() && selection == PageCertificates::Undamaged => {}
+                Err(error) if is_damage(&error) && selection == PageCertificates::Undamaged => {}
                 logged => certificates.extend(logged?),
             }
         }
@@ -148,6 +147,10 @@ impl StoredBlocks {
         }
         BlockPage { page, certificates: Vec::new() }
     }
+}
+
+fn is_damage(error: &StorageError) -> bool {
+    error.is_archive_damage() || matches!(error, StorageError::DamagedBlock { .. })
 }
 
 fn build_page_block(StoredBlock { block, batches }: StoredBlock) -> PageBlock {

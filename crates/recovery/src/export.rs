@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use nuvale_consensus::lacks_last_vote;
 use nuvale_enclave::Counter;
-use nuvale_execution::{Attachment, FullBlock, Recovered};
+use nuvale_execution::{Attachment, FullBlock, HistoryReport, Recovered};
 use nuvale_types::{Epoch, EpochProof, Height, NodeId, PublicKey, View};
 
-use crate::{MissingHistory, ReportKind, SurvivorReport};
+use crate::{ReportKind, SurvivorReport};
 
 /// The durable state of a stopped node.
 pub struct Survivor {
@@ -20,7 +20,7 @@ pub struct Survivor {
     pub attachments: Vec<Attachment>,
     /// The blocks that end at the committed tip, lowest first. No safety rule needs any.
     pub committed_blocks: Vec<Arc<FullBlock>>,
-    pub missing_history: MissingHistory,
+    pub missing_history: HistoryReport,
     pub later_proofs: Vec<Arc<EpochProof>>,
 }
 

@@ -3,6 +3,7 @@
 
 mod export;
 mod keys;
+mod lost_boundaries;
 mod lost_history;
 mod plan;
 mod rebuild;
@@ -11,11 +12,14 @@ mod report;
 mod survivors;
 
 pub use self::export::{Survivor, UnprovedLog, build_report};
-pub use self::lost_history::format_ranges;
+pub use self::lost_boundaries::{
+    BoundaryClaim, BoundaryError, SelectedBoundary, find_common_gaps, select_boundaries,
+};
+pub use self::lost_history::{declare_loss, format_ranges};
 pub use self::plan::{Named, NextStep, Plan, PlanOptions, Warning, plan_recovery};
 pub use self::rebuild::{
     CarriedBlocks, Equivocation, RebuildError, RebuiltChain, get_min_survivor_count,
 };
 pub use self::refusal::{EditError, Refusal, UnprovedTail};
-pub use self::report::{MissingHistory, ReportError, ReportKind, SurvivorReport};
+pub use self::report::{ReportError, ReportKind, SurvivorReport};
 pub use self::survivors::extend_epochs;

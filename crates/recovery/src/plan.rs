@@ -1,15 +1,13 @@
 //! C6: the plan that ends an epoch. It keeps every acknowledged entry, or its signed header says that the
 //! reports do not prove that.
 
-use std::ops::Range;
-
-use nuvale_execution::SnapshotId;
+use nuvale_execution::{SignedLoss, SnapshotId};
 use nuvale_types::{
-    Committee, Configuration, Epoch, EpochChain, Height, NodeId, RecoveryPlan, VerifiedCertificate,
+    Committee, Configuration, EpochChain, NodeId, RecoveryPlan, VerifiedCertificate,
 };
 
 use crate::keys::{check_promoted_counters, check_retired_keys};
-use crate::lost_history::find_lost_history;
+use crate::lost_history::{describe_loss, find_lost_history};
 use crate::survivors::Survivors;
 use crate::{
     CarriedBlocks, EditError, Equivocation, RebuiltChain, Refusal, SurvivorReport, UnprovedTail,
@@ -41,7 +39,8 @@ pub struct Plan {
     pub chain: RebuiltChain,
     pub carried: CarriedBlocks,
     pub snapshot_id: SnapshotId,
-    pub lost_blocks: Vec<Range<(Epoch, Height)>>,
+    /// Without signatures.
+    pub loss: Option<SignedLoss>,
     /// How many of the complete reports may be false. `None` if the tail is unproved.
     pub spare_report_count: Option<usize>,
     pub next_step: NextStep,
@@ -132,17 +131,19 @@ pub fn plan_recovery(
     let spare_report_count = spare_count.ok().filter(|_| causes.is_empty());
     warnings.extend(causes.into_iter().map(Warning::UnprovedTail));
 
-    let (carried, mut lost_blocks) = (chain.list_carried_blocks(), Vec::new());
+    let (carried, mut loss) = (chain.list_carried_blocks(), None);
     // Otherwise the second plan selects the nodes that remain.
     if next_step != NextStep::PlanAgain {
         let lagging_ids = &carried.lagging_survivors;
         check_chain_holders(&survivors, &next, lagging_ids)?;
-        if let Some(loss) = find_lost_history(&survivors, &next, lagging_ids, &recovery.header) {
+        let (epochs, max_false_count) = (chain.epochs(), spare_report_count.unwrap_or(0));
+        let holders = (&next, &lagging_ids[..]);
+        loss = find_lost_history(&survivors, epochs, holders, &recovery.header, max_false_count)?;
+        if let Some(description) = loss.as_ref().map(describe_loss) {
             if !options.accepts_lost_history {
-                return Err(Refusal::LostHistory(loss.description));
+                return Err(Refusal::LostHistory(description));
             }
-            warnings.push(Warning::LostHistory(loss.description));
-            lost_blocks = loss.blocks;
+            warnings.push(Warning::LostHistory(description));
         }
     }
     Ok(Plan {
@@ -150,7 +151,7 @@ pub fn plan_recovery(
         chain,
         carried,
         snapshot_id,
-        lost_blocks,
+        loss,
         spare_report_count,
         next_step,
         warnings,

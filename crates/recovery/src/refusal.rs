@@ -64,6 +64,14 @@ pub enum Refusal {
          archive was skipped or unreachable, or pass --accept-lost-history"
     )]
     LostHistory(String),
+    #[error("leave out the report {name:?}, which has an invalid boundary of its missing history")]
+    InvalidBoundary { name: String, source: VerifyError },
+    #[error(transparent)]
+    Boundary(#[from] crate::BoundaryError),
+    #[error(
+        "a loss needs the reports of at least {required} voting nodes that have reached epoch {epoch}"
+    )]
+    TooFewHistoryReports { required: usize, epoch: Epoch },
     #[error(transparent)]
     InvalidEdit(EditError),
     #[error("the change is refused")]

@@ -4,17 +4,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_execution::{CommittedState, FullBlock, Recovered};
-use nuvale_types::encoding::{decode, decode_prefix, encode};
+use nuvale_execution::{CommittedState, FullBlock, HistoryReport, Recovered};
+use nuvale_types::encoding::{decode, decode_prefix, encode, encode_into};
 use nuvale_types::{
     Block, Committee, Domain, Epoch, EpochProof, Height, LedgerId, NodeId, PublicKey, Signature,
     SigningKey, VerifyError,
 };
 
-/// One of these starts the report of a node that lacks history, and any other report starts with its
-/// `ReportKind`. The first precedes only positions, and the second also blocks.
-const MISSING_HISTORY_TAG: u8 = 3;
+/// Releases 0.4.0 to 0.7.0 started the report of a node that lacks history with one of these. The first
+/// precedes only positions, and the second also blocks.
+const MISSING_POSITIONS_TAG: u8 = 3;
 const MISSING_BLOCKS_TAG: u8 = 4;
+/// Precedes a [`HistoryReport`]. A report of an earlier release may start with its `ReportKind` instead.
+const HISTORY_TAG: u8 = 6;
 /// Precedes all of those if the node's machine knows epochs that its log has not reached.
 const LATER_PROOFS_TAG: u8 = 5;
 
@@ -25,14 +27,6 @@ pub enum ReportKind {
     Complete = 1,
     /// A plan keeps the log's blocks, and concludes nothing from the absence of others.
     Unproved = 2,
-}
-
-/// What a node has yet to fetch, or cannot read intact from either tier. The ranges may overlap.
-#[derive(Clone, Debug, Default)]
-pub struct MissingHistory {
-    pub positions: Vec<Range<u64>>,
-    /// A block without entries has no position, and catch-up and audits still need it.
-    pub blocks: Vec<Range<(Epoch, Height)>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -57,25 +51,31 @@ struct Content {
 }
 
 impl Content {
-    fn encode_signed_bytes(&self, prefix: &Prefix<'_>) -> Vec<u8> {
-        Domain::SurvivorReport.encode(&(prefix, self))
+    /// `prefix` states the missing history and the later epoch proofs.
+    fn encode_signed_bytes(&self, prefix: &[u8]) -> Vec<u8> {
+        let mut bytes = [&Domain::SurvivorReport.encode(&()), prefix].concat();
+        encode_into(&mut bytes, self);
+        bytes
     }
 }
 
-/// The part of a report that states its missing history and its later epoch proofs.
-struct Prefix<'history>(&'history MissingHistory, &'history [Arc<EpochProof>]);
-
-impl BorshSerialize for Prefix<'_> {
-    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        if !self.1.is_empty() {
-            (LATER_PROOFS_TAG, self.1).serialize(writer)?;
-        }
-        match (&self.0.positions[..], &self.0.blocks[..]) {
-            ([], []) => Ok(()),
-            (positions, []) => (MISSING_HISTORY_TAG, positions).serialize(writer),
-            (positions, blocks) => (MISSING_BLOCKS_TAG, positions, blocks).serialize(writer),
-        }
+/// Advances `bytes` to the [`ReportFile`].
+fn decode_missing_history(bytes: &mut &[u8]) -> Result<HistoryReport, VerifyError> {
+    let [tag @ (MISSING_POSITIONS_TAG | MISSING_BLOCKS_TAG | HISTORY_TAG), tail @ ..] = *bytes
+    else {
+        return Ok(HistoryReport::default());
+    };
+    *bytes = tail;
+    if *tag == HISTORY_TAG {
+        return decode_prefix(bytes);
     }
+    decode_prefix::<Vec<Range<u64>>>(bytes)?;
+    let missing_blocks = match *tag {
+        MISSING_BLOCKS_TAG => decode_prefix(bytes)?,
+        // Any block may have those positions.
+        _ => Vec::from_iter(Some((Epoch(0), Height(1))..(Epoch(u64::MAX), Height(0)))),
+    };
+    Ok(HistoryReport { missing_blocks, boundaries: Vec::new() })
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -93,7 +93,7 @@ pub struct SurvivorReport {
     pub host_key: PublicKey,
     pub recovered: Recovered,
     /// The history that the node has yet to fetch or to repair. Reports before release 0.4.0 do not state it.
-    pub missing_history: MissingHistory,
+    pub missing_history: HistoryReport,
     /// The saved proofs that follow those of the log. They are not verified, and an epoch may have two.
     pub later_proofs: Vec<Arc<EpochProof>>,
 }
@@ -109,35 +109,30 @@ impl SurvivorReport {
             recent_blocks: self.recovered.recent_blocks.clone(),
             full_blocks: self.recovered.uncommitted_blocks.clone(),
         };
-        let prefix = Prefix(&self.missing_history, &self.later_proofs);
-        let signature = host_key.sign(&content.encode_signed_bytes(&prefix));
-        encode(&(prefix, ReportFile { content, host_key: self.host_key, signature }))
+        let mut bytes = match self.later_proofs.is_empty() {
+            true => Vec::new(),
+            false => encode(&(LATER_PROOFS_TAG, &self.later_proofs)),
+        };
+        encode_into(&mut bytes, &(HISTORY_TAG, &self.missing_history));
+        let signature = host_key.sign(&content.encode_signed_bytes(&bytes));
+        encode_into(&mut bytes, &ReportFile { content, host_key: self.host_key, signature });
+        bytes
     }
 
     /// Verifies the report's signature, epoch proofs and certificate. Frees `bytes` before that, because
     /// they can be several GiB.
     pub fn decode(bytes: Vec<u8>, genesis: &Committee) -> Result<Self, ReportError> {
-        let (mut missing_history, mut rest) = (MissingHistory::default(), &bytes[..]);
-        let mut later_proofs = Vec::new();
+        let (mut later_proofs, mut rest) = (Vec::new(), &bytes[..]);
         if let [LATER_PROOFS_TAG, tail @ ..] = rest {
             rest = tail;
             later_proofs = decode_prefix(&mut rest).map_err(ReportError::Malformed)?;
         }
-        if let [tag @ (MISSING_HISTORY_TAG | MISSING_BLOCKS_TAG), tail @ ..] = rest {
-            rest = tail;
-            missing_history.positions = decode_prefix(&mut rest).map_err(ReportError::Malformed)?;
-            if *tag == MISSING_BLOCKS_TAG {
-                missing_history.blocks =
-                    decode_prefix(&mut rest).map_err(ReportError::Malformed)?;
-            }
-        }
+        let missing_history = decode_missing_history(&mut rest).map_err(ReportError::Malformed)?;
+        let prefix = bytes[..bytes.len() - rest.len()].to_vec();
         let ReportFile { content, host_key, signature } =
             decode(rest).map_err(ReportError::Malformed)?;
         drop(bytes);
-        host_key.verify(
-            &content.encode_signed_bytes(&Prefix(&missing_history, &later_proofs)),
-            &signature,
-        )?;
+        host_key.verify(&content.encode_signed_bytes(&prefix), &signature)?;
         let Content { kind, ledger_id, node_id, .. } = content;
         if ledger_id != genesis.ledger_id() {
             return Err(ReportError::OtherLedger(ledger_id));

@@ -5,18 +5,18 @@
 //! part's snapshot.
 
 mod archived_copies;
+mod boundary_blocks;
 mod copies;
 mod deferred_replay;
 mod snapshot_file;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use crossbeam_channel::Receiver;
-use nuvale_execution::{Commit, CommittedState, JoinSnapshot, Recovered, SnapshotId};
-use nuvale_types::{Committee, Epoch, Height};
+use nuvale_execution::{Commit, CommittedState, JoinSnapshot, LogRecord, Recovered, SnapshotId};
+use nuvale_types::Committee;
 
 pub use copies::OpenedLogPart;
 pub use deferred_replay::{DeferrableParts, DeferredReplay};
@@ -71,22 +71,13 @@ pub(crate) fn open_stores(
         };
         let store = replayed.start_threads(lock.clone(), history, role, send_count)?;
         let target = snapshot.state().compute_snapshot_id();
-        let is_gap_accepted = Arc::<AtomicBool>::default();
-        let is_gap_refused = Arc::<AtomicBool>::default();
-        history = Some(History {
-            ledger: store.ledger.clone(),
-            snapshot,
-            is_gap_accepted: is_gap_accepted.clone(),
-            is_gap_refused: is_gap_refused.clone(),
-        });
+        history = Some(History { ledger: store.ledger.clone(), snapshot });
         let record_count = 0;
         writers.push(HistoryWriter {
             store,
             part,
             next_part,
             target,
-            is_gap_accepted,
-            is_gap_refused,
             durable_counts,
             record_count,
         });
@@ -177,8 +168,6 @@ pub struct HistoryWriter {
     /// The part that continues `target`.
     next_part: LogPart,
     target: SnapshotId,
-    is_gap_accepted: Arc<AtomicBool>,
-    is_gap_refused: Arc<AtomicBool>,
     durable_counts: Receiver<Result<u64, StorageError>>,
     record_count: u64,
 }
@@ -209,30 +198,9 @@ impl HistoryWriter {
         matches!(self.part, LogPart::Inserted { .. })
     }
 
-    /// Of the part's last committed block.
-    pub fn get_epoch_and_height(&self) -> (Epoch, Height) {
-        self.store.ledger_writer.get_epoch_and_height()
-    }
-
-    /// The ledger's size after the part's last committed block.
-    pub fn get_size(&self) -> u64 {
-        self.store.ledger.get_indexed_size()
-    }
-
-    /// J7: until the directory is closed, a search by time passes over the blocks between this part and
-    /// its target. The part can still grow.
-    pub fn accept_gap(&self) {
-        self.is_gap_accepted.store(true, Ordering::Relaxed);
-    }
-
-    pub fn is_gap_accepted(&self) -> bool {
-        self.is_gap_accepted.load(Ordering::Relaxed)
-    }
-
-    /// J7: an accepted gap counts as lost, and not as missing, only while the peers refuse its blocks.
-    /// Returns the previous value.
-    pub fn set_gap_refused(&self, is_refused: bool) -> bool {
-        self.is_gap_refused.swap(is_refused, Ordering::Relaxed)
+    /// After the part's last committed block.
+    pub fn state(&self) -> &CommittedState {
+        self.store.ledger_writer.state()
     }
 
     /// J6: makes the next [`crate::open`] add a part that continues `snapshot`, which must lie between
@@ -270,13 +238,18 @@ impl HistoryWriter {
 
     /// Returns once `commits` are durable and readable. An error is fatal (R5).
     pub fn append_commits(&mut self, commits: &[Commit]) -> Result<(), StorageError> {
-        let records: Vec<_> = commits.iter().flat_map(Commit::iter_records).collect();
+        self.append_records(commits.iter().flat_map(Commit::iter_records).collect())?;
+        commits.iter().try_for_each(|commit| self.store.ledger_writer.apply_commit(commit))
+    }
+
+    /// Returns once `records` are durable.
+    fn append_records(&mut self, records: Vec<LogRecord>) -> Result<(), StorageError> {
         let mut durable_count = self.record_count;
         self.record_count += records.len() as u64;
         self.store.log.append(records);
         while durable_count < self.record_count {
             durable_count = self.receive_durable_count()?;
         }
-        commits.iter().try_for_each(|commit| self.store.ledger_writer.apply_commit(commit))
+        Ok(())
     }
 }

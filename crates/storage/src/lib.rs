@@ -48,9 +48,9 @@ pub use join::{
     DeferrableParts, DeferredReplay, HistoryWriter, OpenedLogPart, install_join_snapshot,
 };
 pub use ledger::{
-    BlockPage, BlockSpan, CertifiedGroup, CopyVerifier, HistoryScan, HistoryStatus, Leaf, Ledger,
-    LedgerReader, LedgerWriter, MAX_READ_BLOCKS, MissingHistory, SampledAnswer, StorageStatus,
-    VerificationError, VerificationProgress,
+    BlockPage, BlockSpan, CertifiedGroup, CopyVerifier, HistoryScan, HistoryStatus, Holding,
+    HoldingRange, Holdings, Leaf, Ledger, LedgerReader, LedgerWriter, MAX_READ_BLOCKS,
+    SampledAnswer, StorageStatus, VerificationError, VerificationProgress,
 };
 pub use log::{
     Damage, DamageCause, DamagedBlock, Extent, LogItem, LogOffset, LogReader, LogScanner,

@@ -105,6 +105,7 @@ impl ReplayedStore {
             recovery.gap,
             options.max_queued_repairs,
         ));
+        ledger.load_padded_blocks()?;
         ledger.resume_pending_repairs()?;
         for damage in &recovery.damage {
             match ledger.contain_damage(damage) {

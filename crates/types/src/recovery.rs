@@ -188,7 +188,7 @@ impl PlannedSnapshot {
     }
 }
 
-/// J7: the blocks that no node of a plan's new epoch holds. The operators sign it with the plan.
+/// J7: a signed loss without boundaries, as releases 0.5.0 to 0.7.0 stored it with a plan.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AcceptedLoss {

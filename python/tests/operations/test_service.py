@@ -143,6 +143,7 @@ def test_installation_includes_the_files_of_a_recovery_plan(stopped_cluster, tmp
     expected = {
         "cluster.recovery-0.snapshot.json": (0, 0o644),
         "cluster.recovery-0.loss.json": (0, 0o644),
+        "cluster.recovery-0123.loss": (0, 0o644),
         "cluster.recovery-0.blocks": (NODE_USER_ID, 0o600),
     }
     for name in expected:

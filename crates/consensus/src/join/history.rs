@@ -1,7 +1,11 @@
 //! J4: fetches and verifies the blocks that precede the snapshot from which this node joined.
 
-use nuvale_execution::{Commit, CommittedState, LogRecord, Recovered, Replay, SnapshotId};
-use nuvale_types::{Epoch, Header, Height, NodeId};
+use std::sync::Arc;
+
+use nuvale_execution::{
+    Commit, CommittedState, ExecutedBlock, LogRecord, Recovered, Replay, SnapshotId,
+};
+use nuvale_types::{BlockRef, Epoch, Header, Height, NodeId, VerifyError};
 
 use super::JoinRequest;
 use crate::transfer::{BlockFetcher, FetchedCommit};
@@ -44,11 +48,6 @@ impl HistoryFetcher {
 
     pub fn is_complete(&self) -> bool {
         self.state.get_epoch_and_height() >= (self.target.epoch, self.target.height)
-    }
-
-    /// The epoch and height of the first block that no peer has sent.
-    pub fn get_next_block(&self) -> (Epoch, u64) {
-        (self.state.committee().epoch(), self.blocks.transfer.get_next_index())
     }
 
     /// Call it after each page, and about 20 times a second. `peers` are connected.
@@ -99,6 +98,19 @@ impl HistoryFetcher {
             }
         }
         Ok(commits)
+    }
+
+    /// J7: returns the blocks up to the signed `before`, which is above the tip in its epoch, once all have
+    /// arrived without a certificate. After an error the fetcher must not be used.
+    pub fn take_boundary_blocks(
+        &mut self,
+        before: BlockRef,
+    ) -> Result<Option<Vec<Arc<ExecutedBlock>>>, VerifyError> {
+        let Some(chain) = self.blocks.take_chain(before) else { return Ok(None) };
+        let blocks = self.state.execute_boundary_blocks(chain)?;
+        self.state = self.state.clone().apply_uncertified(&blocks);
+        self.replay = Replay::new(self.state.clone());
+        Ok(Some(blocks))
     }
 
     fn apply_commit(&mut self, commit: &Commit) -> Result<(), FalseSnapshotError> {

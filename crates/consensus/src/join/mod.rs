@@ -32,6 +32,13 @@ pub enum JoinRequest {
         epoch: Epoch,
         request: PageRequest,
     },
+    /// J7: asks for the digests of the signed losses that the recipient has.
+    LossDigests,
+    /// The encoded signed loss is the only item.
+    Loss {
+        digest: Digest,
+        request: PageRequest,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,6 +46,8 @@ pub enum JoinReply {
     Snapshot(SnapshotReply),
     History { epoch: Epoch, page: BlockPage },
     Repair { epoch: Epoch, page: BlockPage },
+    LossDigests(Vec<Digest>),
+    Loss { digest: Digest, page: Page<Vec<u8>> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -223,12 +223,16 @@ impl BlockFetcher {
         }
     }
 
-    /// Follows the digests down from the lowest certificate. A block that is not on that chain
-    /// exposes its sender.
     fn take_commit(&mut self) -> Option<FetchedCommit> {
-        let (height, certificate) = self.certificates.first_key_value()?;
-        let blocks = self.uncommitted.get(..(height.0 - self.tip.height.0) as usize)?;
-        let mut digest = certificate.committed_block().digest;
+        let certificate = self.certificates.first_key_value()?.1.clone();
+        Some(FetchedCommit { blocks: self.take_chain(certificate.committed_block())?, certificate })
+    }
+
+    /// Follows the digests down from `committed`, which is above the tip. A block that is not on that chain
+    /// exposes its sender.
+    pub fn take_chain(&mut self, committed: BlockRef) -> Option<Vec<Arc<FullBlock>>> {
+        let blocks = self.uncommitted.get(..(committed.height.0 - self.tip.height.0) as usize)?;
+        let mut digest = committed.digest;
         let wrong_block = blocks.iter().rev().find(|(_, full_block)| {
             std::mem::replace(&mut digest, full_block.block.header.parent) != full_block.id.digest
         });
@@ -237,9 +241,8 @@ impl BlockFetcher {
             return None;
         }
         let blocks: Vec<_> = blocks.iter().map(|(_, block)| block.clone()).collect();
-        let certificate = certificate.clone();
-        self.skip_to(certificate.committed_block(), blocks.last().map(|it| it.block.header));
-        Some(FetchedCommit { blocks, certificate })
+        self.skip_to(committed, blocks.last().map(|it| it.block.header));
+        Some(blocks)
     }
 
     /// Verifies all that the header's digest does not cover.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nuvale_types::{
-    Batch, Block, Certificate, Checkpoint, Digest, Epoch, Header, Height, Justification,
+    Batch, Block, BlockRef, Certificate, Checkpoint, Digest, Epoch, Header, Height, Justification,
     VerifiedCertificate, VerifiedVotes, VerifyError, VoteProof,
 };
 
@@ -104,6 +104,14 @@ impl Replay {
             uncommitted_blocks: BTreeMap::new(),
             last_votes: LoggedVotes::default(),
         }
+    }
+
+    /// Continues `recovered` with its uncommitted blocks.
+    pub fn from_uncommitted(recovered: &Recovered) -> Self {
+        let blocks = recovered.uncommitted_blocks.iter();
+        let uncommitted_blocks =
+            blocks.map(|it| ((it.id.height, it.id.digest), it.clone())).collect();
+        Self { uncommitted_blocks, ..Self::new(recovered.state.clone()) }
     }
 
     pub fn state(&self) -> &CommittedState {
@@ -207,6 +215,18 @@ impl Replay {
         self.state.apply_commit(&commit);
         self.prune_blocks(commit.ends_epoch());
         Ok(commit)
+    }
+
+    /// J7: commits the logged blocks up to a signed `before`, which is above the tip in its epoch.
+    pub fn commit_boundary(
+        &mut self,
+        before: BlockRef,
+    ) -> Result<Vec<Arc<ExecutedBlock>>, VerifyError> {
+        let chain = self.find_chain(before.height, before.digest)?.into_iter().cloned().collect();
+        let blocks = self.state.execute_boundary_blocks(chain)?;
+        self.state = self.state.clone().apply_uncertified(&blocks);
+        self.prune_blocks(false);
+        Ok(blocks)
     }
 
     /// The blocks above the tip up to the one with `height` and `digest`, lowest first.

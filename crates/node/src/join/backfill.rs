@@ -1,38 +1,30 @@
 //! J4: fetches the history that precedes the snapshot, while the node votes.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use nuvale_consensus::{BlockPage, HistoryFetcher, Input, JoinReply, PageContent, SnapshotReply};
+use nuvale_consensus::{BlockPage, HistoryFetcher, Input, JoinReply};
+use nuvale_execution::{ExecutedBlock, LostRange, LostRanges};
 use nuvale_storage::{HistoryWriter, Ledger};
-use nuvale_types::{Epoch, Height, NodeId};
+use nuvale_types::{Epoch, NodeId};
 use prometheus_client::metrics::counter::Counter;
 
-use super::AcceptedLosses;
-use super::gap::{Gap, MAX_STALL_DURATION, Refusals, STALL_TIMEOUT};
-use super::gap_end_probe::GapEndProbe;
-use super::gap_query::GapQuery;
-use super::lost_block_sources::LostBlockSources;
-use super::lost_blocks::SnapshotSearch;
-use super::service::{HISTORY_GAPS_DIGEST, JoinClient, ReceivedReply};
+use super::SignedLosses;
+use super::service::{JoinClient, ReceivedReply};
 use crate::events::EventSender;
 use crate::recovery_files::is_block_voided;
 
 const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(10);
-/// J6: the interval between searches starts at `STALL_TIMEOUT`, and doubles up to this.
-const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(300);
+/// A part that gains no block for this long no longer delays the later parts.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Backfill {
     pub client: JoinClient,
     pub ledger: Arc<Ledger>,
-    pub losses: Arc<AcceptedLosses>,
-    pub node_id: NodeId,
+    pub losses: Arc<SignedLosses>,
     pub data_directory: PathBuf,
     pub events: EventSender,
     pub needs_restart: Arc<AtomicBool>,
@@ -40,64 +32,42 @@ pub struct Backfill {
     pub fetched_bytes: Counter,
 }
 
-/// The transfer of one part of the history.
+/// The transfer of one part of the history. It continues in a signed loss, because a restored backup may
+/// have those blocks.
 struct PartFetch<'writer> {
     writer: &'writer mut HistoryWriter,
     fetcher: HistoryFetcher,
-    progressed_at: Instant,
-    /// The connected peers whose last answer since `progressed_at` is that they lack the next block,
-    /// with the time of the first such answer.
-    refusal_times: BTreeMap<NodeId, Instant>,
-    /// When a peer last sent data of the next block.
-    served_at: Option<Instant>,
-    /// The highest [`Gap::last_lost_block`] that a search has found.
-    last_lost_block: Cell<Option<(Epoch, Height)>>,
-    end_probe: GapEndProbe,
-    /// The highest block that the verification of a snapshot has reached.
-    max_verified_block: Cell<Option<(Epoch, u64)>>,
+    /// `None` until the transfer starts.
+    progressed_at: Option<Instant>,
+    has_reported_stall: bool,
 }
 
 impl PartFetch<'_> {
-    fn is_stalled(&self) -> bool {
-        self.writer.is_gap_accepted() || self.progressed_at.elapsed() >= STALL_TIMEOUT
+    fn is_stalled(&self, lost: &LostRanges) -> bool {
+        lost.contains_blocks(&self.writer.get_missing_blocks())
+            || self.progressed_at.is_some_and(|time| time.elapsed() >= STALL_TIMEOUT)
     }
 
-    /// The first block that no peer has sent.
-    fn get_next_block(&self) -> (Epoch, Height) {
-        let (epoch, height) = self.fetcher.get_next_block();
-        (epoch, Height(height))
+    /// Whether the history after `range` needs a part between this one and its target.
+    fn needs_part_after(&self, range: &LostRange) -> bool {
+        let (state, target, resume) = (self.writer.state(), self.writer.target(), range.resume);
+        let key = (resume.epoch, resume.height);
+        state.get_epoch_and_height() < key
+            && key < (target.epoch, target.height)
+            && (state.frontier().size()..=target.size).contains(&resume.size)
     }
 
-    /// J7: whether `node_id`, which lacks the positions `gaps`, can add no entry to this part.
-    fn is_source_exhausted(&self, node_id: NodeId, gaps: &[Range<u64>]) -> bool {
-        let positions = self.writer.get_size()..self.writer.target().size;
-        let skip_gap = |position, gap: &Range<u64>| {
-            if gap.contains(&position) { gap.end } else { position }
-        };
-        gaps.iter().rev().fold(positions.start, skip_gap) >= positions.end
-            || !self.end_probe.is_served_by(node_id)
-                && (self.refusal_times.get(&node_id))
-                    .is_some_and(|time| time.elapsed() >= MAX_STALL_DURATION)
-    }
-
-    /// J7: the blocks exist, so the copy is incomplete without them.
-    fn record_served_block(&mut self) {
-        self.served_at = Some(Instant::now());
-        mark_gap_served(self.writer);
-    }
-
-    /// Ignores the repeat of a failed verification, which would make the node unready at each search.
-    fn record_verified_block(&self, block: (Epoch, u64)) {
-        if self.max_verified_block.get() < Some(block) {
-            self.max_verified_block.set(Some(block));
-            mark_gap_served(self.writer);
+    fn report_stall(&mut self, lost: &LostRanges) {
+        let blocks = self.writer.get_missing_blocks();
+        let is_stalled = self.is_stalled(lost) && !lost.contains_blocks(&blocks);
+        if is_stalled && !std::mem::replace(&mut self.has_reported_stall, true) {
+            let (epoch, height) = blocks.start;
+            tracing::info!(
+                %epoch, %height,
+                "the history is stalled outside the signed losses: if no node or backup has this \
+                 block, run `nuvale recovery declare-loss`"
+            );
         }
-    }
-}
-
-fn mark_gap_served(writer: &HistoryWriter) {
-    if writer.set_gap_refused(false) {
-        tracing::warn!("a peer serves lost blocks: the copy is incomplete until it has them");
     }
 }
 
@@ -116,159 +86,99 @@ impl Backfill {
         }
     }
 
-    /// Fetches the parts oldest first. A stalled one continues beside the next.
     fn fetch_history(&self, writers: &mut [HistoryWriter]) -> anyhow::Result<()> {
-        let inserted_count = writers.iter().filter(|it| it.is_target_inserted()).count();
-        let (mut waiting, mut fetches) = (writers.iter_mut(), Vec::new());
-        let (mut search_interval, mut next_search_time) = (STALL_TIMEOUT, Instant::now());
-        let epochs = self.ledger.get_epochs();
-        let configuration = epochs.current().configuration();
-        let mut sources =
-            LostBlockSources::load_file(&self.data_directory, configuration, self.node_id);
-        loop {
-            let are_sources_connected = self.check_sources(&fetches, &sources);
-            fetches.iter().for_each(|fetch| {
-                self.accept_lost_gap(fetch, are_sources_connected, inserted_count)
-            });
-            if fetches.iter().all(PartFetch::is_stalled) {
-                if let Some(writer) = waiting.next() {
-                    if is_block_voided(&self.ledger.get_epochs(), writer.get_epoch_and_height()) {
-                        tracing::error!(
-                            "the history has blocks that a recovery has voided, so it stays \
-                             incomplete: once the other copies are complete, empty the data directory"
-                        );
-                    }
-                    fetches.extend(start_fetch(writer)?);
-                    continue;
-                }
-                if fetches.is_empty() {
-                    return Ok(());
-                }
-                sources.remove_sources(|node_id, gaps| {
-                    fetches.iter().all(|fetch| fetch.is_source_exhausted(node_id, gaps))
-                });
-                if fetches.iter().any(|it| !it.writer.is_gap_accepted() || it.end_probe.is_served())
-                    && Instant::now() >= next_search_time
-                {
-                    if self.insert_part(&fetches, &mut sources, inserted_count, search_interval)? {
-                        self.needs_restart.store(true, Ordering::SeqCst);
-                        self.events.send_input(Input::Shutdown);
-                        return Ok(());
-                    }
-                    next_search_time = Instant::now() + search_interval;
-                    search_interval = MAX_SEARCH_INTERVAL.min(2 * search_interval);
-                }
+        let mut fetches = Vec::new();
+        for writer in writers {
+            fetches.extend(self.prepare_fetch(writer)?);
+        }
+        while !fetches.is_empty() {
+            let lost = self.ledger.get_lost_ranges();
+            if self.insert_parts(&fetches, &lost)? {
+                tracing::info!("restarting to fetch the history after a signed loss");
+                self.needs_restart.store(true, Ordering::SeqCst);
+                self.events.send_input(Input::Shutdown);
+                return Ok(());
             }
-            self.send_requests(&mut fetches);
-            sources.send_requests(&self.client);
-            let Some(ReceivedReply { sender, reply, .. }) = self.client.wait_for_reply() else {
-                continue;
+            self.send_requests(&mut fetches, &lost);
+            let page = match self.client.wait_for_reply() {
+                Some(ReceivedReply {
+                    sender, reply: JoinReply::History { epoch, page }, ..
+                }) => Some((sender, epoch, page)),
+                _ => None,
             };
-            match reply {
-                JoinReply::History { epoch, page } => {
-                    sources.record_page(&self.losses, sender, epoch, &page);
-                    // A fetcher ignores a page that it has not requested.
-                    let pages = std::iter::repeat_n(page, fetches.len());
-                    for (mut fetch, page) in std::mem::take(&mut fetches).into_iter().zip(pages) {
-                        if self.store_page(&mut fetch, sender, epoch, page)? {
-                            fetches.push(fetch);
-                        }
-                    }
+            // A fetcher ignores a page that it has not requested.
+            let pages = std::iter::repeat_n(page, fetches.len());
+            for (mut fetch, page) in std::mem::take(&mut fetches).into_iter().zip(pages) {
+                if page.map_or(Ok(true), |page| self.store_page(&mut fetch, page))?
+                    && self.store_boundary_blocks(&mut fetch, &lost)?
+                {
+                    fetches.push(fetch);
                 }
-                JoinReply::Snapshot(SnapshotReply::Page { digest: HISTORY_GAPS_DIGEST, page }) => {
-                    sources.handle_page(sender, &page)
-                }
-                JoinReply::Snapshot(SnapshotReply::Page { digest, page }) => fetches
-                    .iter_mut()
-                    .for_each(|it| it.end_probe.handle_page(sender, digest, &page)),
-                _ => {}
             }
         }
+        Ok(())
     }
 
-    /// J7: makes the copy incomplete, and returns false, if a configured source is not connected.
-    fn check_sources(&self, fetches: &[PartFetch<'_>], sources: &LostBlockSources) -> bool {
-        let (epochs, peers) = (self.ledger.get_epochs(), self.client.peers.list_connected());
-        let node_ids = epochs.current().configuration().iter_all_nodes().map(|node| node.id);
-        let mut absent_ids = node_ids.filter(|id| *id != self.node_id && !peers.contains(id));
-        let Some(node_id) = absent_ids.find(|id| sources.contains_node(*id)) else { return true };
-        for fetch in fetches {
-            if fetch.writer.set_gap_refused(false) {
-                tracing::warn!(%node_id, "the copy is incomplete while a source of lost blocks is down");
-            }
-        }
-        false
-    }
-
-    fn describe_gap(&self, fetch: &PartFetch<'_>, inserted_count: usize) -> Gap {
-        let (epochs, last_block) = (self.ledger.get_epochs(), fetch.writer.get_epoch_and_height());
-        let (configuration, quorum) =
-            (epochs.current().configuration(), epochs.current().quorums().quorum);
-        let lacks_block = |id| id == self.node_id || fetch.refusal_times.contains_key(&id);
-        let voter_count = configuration.nodes.iter().filter(|voter| lacks_block(voter.id)).count();
-        // A peer at its limit of reads refuses too.
-        let is_served = fetch.served_at.is_some_and(|time| time.elapsed() < STALL_TIMEOUT);
-        let refusals = if !fetch.is_stalled() || is_served || voter_count < quorum {
-            Refusals::Few
-        } else if !self.client.peers.list_connected().into_iter().all(lacks_block) {
-            Refusals::Quorum
-        } else {
-            Refusals::Connected
-        };
-        // The lost blocks may have held the certificates of the last blocks before them.
-        let next_block = Some(fetch.get_next_block()).filter(|it| self.losses.contains_block(*it));
-        let lost_block =
-            next_block.max(fetch.last_lost_block.get()).map_or(last_block, |it| it.max(last_block));
-        Gap {
-            last_block,
-            size: fetch.writer.get_size(),
-            last_lost_block: self.losses.skip_lost_blocks(lost_block),
-            refusals,
-            stall_duration: fetch.progressed_at.elapsed(),
-            inserted_part_count: inserted_count.saturating_sub(self.losses.count_ranges()),
-        }
-    }
-
-    /// J7. The transfer continues, because a restored backup may have the blocks.
-    fn accept_lost_gap(
+    /// Returns `None` if the part is complete.
+    fn prepare_fetch<'writer>(
         &self,
-        fetch: &PartFetch<'_>,
-        are_sources_connected: bool,
-        inserted_count: usize,
-    ) {
-        let (writer, target) = (&fetch.writer, fetch.writer.target());
-        let gap = self.describe_gap(fetch, inserted_count);
-        if !gap.is_lost_until(target) {
-            return;
+        writer: &'writer mut HistoryWriter,
+    ) -> anyhow::Result<Option<PartFetch<'writer>>> {
+        if is_block_voided(&self.ledger.get_epochs(), writer.state().get_epoch_and_height()) {
+            tracing::error!(
+                "the history has blocks that a recovery has voided, so it stays incomplete: once the \
+                 other copies are complete, empty the data directory"
+            );
         }
-        writer.accept_gap();
-        if are_sources_connected && gap.is_refused() && !writer.set_gap_refused(true) {
-            let positions = writer.get_size()..target.size;
-            tracing::warn!(?positions, "the copy counts as complete without lost blocks");
+        let fetcher = HistoryFetcher::new(writer.recovered(), writer.target());
+        if fetcher.is_complete() {
+            writer.seal()?;
+            return Ok(None);
         }
+        tracing::info!(size = writer.target().size, "fetching the history before the snapshot");
+        Ok(Some(PartFetch { writer, fetcher, progressed_at: None, has_reported_stall: false }))
     }
 
-    fn send_requests(&self, fetches: &mut [PartFetch<'_>]) {
-        let client = &self.client;
-        let active_count = fetches.iter().filter(|it| !it.is_stalled()).count().max(1);
-        let bytes_per_second = Some(self.bytes_per_second.div_ceil(active_count as u64));
+    /// J7: adds a part for each signed `resume` within a gap. Returns whether there was any.
+    fn insert_parts(&self, fetches: &[PartFetch<'_>], lost: &LostRanges) -> anyhow::Result<bool> {
+        let mut has_inserted = false;
         for fetch in fetches {
+            for range in lost.get_ranges().iter().filter(|range| fetch.needs_part_after(range)) {
+                let snapshot = self.losses.find_snapshot(range.resume, &self.ledger.get_epochs());
+                let snapshot = snapshot.expect("a verified loss has the snapshot of each range");
+                match fetch.writer.insert_part(&self.data_directory, &snapshot) {
+                    Err(error) if error.is_out_of_space() => thread::sleep(SPACE_POLL_INTERVAL),
+                    result => has_inserted = result.map(|()| true)?,
+                }
+            }
+        }
+        Ok(has_inserted)
+    }
+
+    /// The parts start oldest first, each once the earlier ones are stalled.
+    fn send_requests(&self, fetches: &mut [PartFetch<'_>], lost: &LostRanges) {
+        let client = &self.client;
+        for fetch in &mut *fetches {
+            fetch.progressed_at.get_or_insert_with(Instant::now);
+            if !fetch.is_stalled(lost) {
+                break;
+            }
+            fetch.report_stall(lost);
+        }
+        let is_active = |it: &&PartFetch<'_>| it.progressed_at.is_some() && !it.is_stalled(lost);
+        let active_count = fetches.iter().filter(is_active).count().max(1);
+        let bytes_per_second = Some(self.bytes_per_second.div_ceil(active_count as u64));
+        for fetch in fetches.iter_mut().filter(|fetch| fetch.progressed_at.is_some()) {
             while !fetch.writer.has_space() {
                 tracing::warn!(
                     "the disk has no space for more history: grow it, or name an archive"
                 );
                 thread::sleep(SPACE_POLL_INTERVAL);
-                fetch.progressed_at = Instant::now();
+                fetch.progressed_at = Some(Instant::now());
             }
             let (now, peers) = (client.clock.read_time(), client.peers.list_connected());
-            fetch.refusal_times.retain(|node_id, _| peers.contains(node_id));
             for (peer, request) in fetch.fetcher.poll_requests(now, &peers, bytes_per_second) {
                 client.send_request(peer, request);
-            }
-            let (writer, target) = (&fetch.writer, fetch.writer.target());
-            if writer.is_gap_accepted() && writer.get_size() < target.size {
-                let query = GapQuery { first_block: fetch.get_next_block(), end_size: target.size };
-                fetch.end_probe.send_requests(client, query);
             }
         }
     }
@@ -277,119 +187,61 @@ impl Backfill {
     fn store_page(
         &self,
         fetch: &mut PartFetch<'_>,
-        sender: NodeId,
-        epoch: Epoch,
-        page: BlockPage,
+        (sender, epoch, page): (NodeId, Epoch, BlockPage),
     ) -> anyhow::Result<bool> {
-        if (epoch, page.page.request.first_index) == fetch.fetcher.get_next_block() {
-            match page.page.content {
-                PageContent::Unavailable => {
-                    fetch.refusal_times.entry(sender).or_insert_with(Instant::now);
-                }
-                _ => {
-                    fetch.refusal_times.remove(&sender);
-                    fetch.record_served_block();
-                }
-            }
-        }
         let result = fetch.fetcher.handle_page(self.client.clock.read_time(), sender, epoch, page);
-        // J6: one faulty peer may have sent that snapshot, and must not stop this node.
+        // J6: nothing proves the stream heads of a `resume`, so a false one must not stop this node.
         if result.is_err() && (fetch.writer.is_target_inserted() || fetch.writer.is_part_inserted())
         {
-            fetch.writer.set_gap_refused(false);
             tracing::error!(
-                "the history does not give the snapshot that a peer has sent after lost blocks, so \
-                 this copy stays incomplete: empty the data directory"
+                "the history contradicts the snapshot after a signed loss, so its transfer ends: \
+                 declare the loss again without the report that has that snapshot"
             );
             return Ok(false);
         }
         let commits = result?;
         fetch.writer.append_commits(&commits)?;
-        for executed in commits.iter().flat_map(|commit| &commit.blocks) {
-            let block = &executed.full_block;
-            let bytes = borsh::object_length(&block.block)? + block.get_batch_bytes();
-            self.fetched_bytes.inc_by(bytes as u64);
-            fetch.refusal_times.clear();
-            fetch.record_served_block();
-            fetch.progressed_at = Instant::now();
-        }
+        commits.iter().try_for_each(|commit| self.record_progress(fetch, &commit.blocks))?;
         if fetch.fetcher.is_complete() {
             fetch.writer.seal()?;
         }
         Ok(!fetch.fetcher.is_complete())
     }
 
-    /// J6: returns whether it has added a part after one of the `stalled` ones.
-    fn insert_part(
+    /// J7: stores the blocks up to the next signed `before`. Returns whether `fetch` continues.
+    fn store_boundary_blocks(
         &self,
-        stalled: &[PartFetch<'_>],
-        sources: &mut LostBlockSources,
-        inserted_count: usize,
-        timeout: Duration,
+        fetch: &mut PartFetch<'_>,
+        lost: &LostRanges,
     ) -> anyhow::Result<bool> {
-        let (epochs, bytes_per_second) = (self.ledger.get_epochs(), self.bytes_per_second);
-        let search = SnapshotSearch {
-            client: &self.client,
-            epochs: &epochs,
-            losses: &self.losses,
-            check_sources: &|sources| _ = self.check_sources(stalled, sources),
-            bytes_per_second,
-            timeout,
-        };
-        if stalled.iter().any(|it| search.has_recovery_since(it.writer.get_epoch_and_height().0)) {
-            search.fetch_losses();
-        }
-        for fetch in stalled {
-            let target = fetch.writer.target();
-            let mut gap = self.describe_gap(fetch, inserted_count);
-            if !gap.needs_search() {
-                tracing::info!(
-                    size = gap.size,
-                    "the history is stalled, and no block is known to be lost"
-                );
-                continue;
-            }
-            // A peer that also has the first block needs no further part.
-            let has_later_blocks = gap.is_refused() && fetch.end_probe.is_served();
-            if gap.is_lost_until(target) && !has_later_blocks {
-                continue;
-            }
-            let on_commit = |block| fetch.record_verified_block(block);
-            let snapshot =
-                search.find_snapshot(&mut gap, fetch.get_next_block(), target, sources, on_commit);
-            fetch.last_lost_block.set(Some(gap.last_lost_block));
-            let Some(snapshot) = snapshot else { continue };
-            match fetch.writer.insert_part(&self.data_directory, &snapshot) {
-                Err(error) if error.is_out_of_space() => return Ok(false),
-                result => result?,
-            }
-            let size = snapshot.state().frontier().size();
-            tracing::info!(
-                size,
-                "restarting to fetch the history after blocks that no peer serves"
-            );
+        let get_rank = |range: &&LostRange| (range.before.height, !range.is_before_confirmed);
+        let Some(range) = fetch.writer.iter_boundaries(lost).min_by_key(get_rank) else {
             return Ok(true);
+        };
+        match fetch.fetcher.take_boundary_blocks(range.before) {
+            Ok(None) => {}
+            Ok(Some(blocks)) => {
+                fetch.writer.append_boundary_blocks(&blocks)?;
+                self.record_progress(fetch, &blocks)?;
+            }
+            Err(error) => {
+                tracing::error!(%error, "the blocks before a signed loss are invalid");
+                return Ok(false);
+            }
         }
-        Ok(false)
+        Ok(true)
     }
-}
 
-/// Returns `None` if the part is complete.
-fn start_fetch(writer: &mut HistoryWriter) -> anyhow::Result<Option<PartFetch<'_>>> {
-    let fetcher = HistoryFetcher::new(writer.recovered(), writer.target());
-    if fetcher.is_complete() {
-        writer.seal()?;
-        return Ok(None);
+    fn record_progress(
+        &self,
+        fetch: &mut PartFetch<'_>,
+        blocks: &[Arc<ExecutedBlock>],
+    ) -> std::io::Result<()> {
+        for block in blocks.iter().map(|executed| &executed.full_block) {
+            let bytes = borsh::object_length(&block.block)? + block.get_batch_bytes();
+            self.fetched_bytes.inc_by(bytes as u64);
+            (fetch.progressed_at, fetch.has_reported_stall) = (Some(Instant::now()), false);
+        }
+        Ok(())
     }
-    tracing::info!(size = writer.target().size, "fetching the history before the snapshot");
-    Ok(Some(PartFetch {
-        writer,
-        fetcher,
-        progressed_at: Instant::now(),
-        refusal_times: BTreeMap::new(),
-        served_at: None,
-        last_lost_block: Cell::new(None),
-        end_probe: GapEndProbe::default(),
-        max_verified_block: Cell::new(None),
-    }))
 }

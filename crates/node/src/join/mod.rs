@@ -1,28 +1,24 @@
 //! Joining from a snapshot (J1 to J4): `service` answers peers, the `join` thread runs `adoption`, and
-//! the `history` thread runs `backfill` and `lost_blocks`.
+//! the `history` thread runs `backfill`. The `losses` thread runs `loss_exchange` (J7).
 
-mod accepted_losses;
 mod adoption;
 mod backfill;
 mod deferred_replay;
-mod derived_snapshots;
-mod gap;
-mod gap_end_probe;
-mod gap_query;
-mod lost_block_sources;
-mod lost_blocks;
+mod loss_exchange;
 mod service;
+mod signed_losses;
 
 use nuvale_consensus::{Joiner, Timestamp, may_join};
 use nuvale_enclave::Counter;
 use nuvale_execution::Recovered;
 use nuvale_types::EpochChain;
 
-pub use self::accepted_losses::AcceptedLosses;
 pub use self::adoption::{AdoptedSnapshot, Adoption};
 pub use self::backfill::Backfill;
 pub use self::deferred_replay::{IdleReplica, run_deferred_replays};
+pub use self::loss_exchange::LossExchange;
 pub use self::service::{JoinClient, JoinService, ReceivedReply};
+pub use self::signed_losses::{SignedLosses, get_installed_loss_file, read_resume_states};
 use crate::recovery_files::read_planned_snapshot_id;
 use crate::resources::NodeOptions;
 

@@ -6,10 +6,8 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use nuvale_consensus::{
-    JoinReply, JoinRequest, Page, PageRequest, SnapshotProvider, SnapshotRecorder, SnapshotReply,
-    SnapshotRequest,
+    JoinReply, JoinRequest, Page, PageRequest, SnapshotProvider, SnapshotRecorder,
 };
-use nuvale_execution::JoinSnapshot;
 use nuvale_flow::limits::MAX_READS_PER_PEER;
 use nuvale_flow::peer::Channel;
 use nuvale_storage::Ledger;
@@ -18,20 +16,11 @@ use nuvale_types::{Digest, Height, NodeId, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::AcceptedLosses;
-use super::derived_snapshots::DerivedSnapshots;
-use super::gap_query::GapQuery;
+use super::SignedLosses;
 use crate::clock::Clock;
 use crate::peer::{Frame, JoinHandler, Peers};
 use crate::stored_blocks::{PageCertificates, StoredBlocks};
 
-/// The items of this digest are [`Ledger::iter_snapshots_after_gaps`], for releases without [`GapQuery`].
-pub const STORED_SNAPSHOTS_DIGEST: Digest = Digest::ZERO;
-/// The only item of this digest is [`AcceptedLosses::list_losses`].
-pub const ACCEPTED_LOSSES_DIGEST: Digest = Digest([1; 32]);
-/// The only item of this digest is [`Ledger::list_history_gaps`]. It is unavailable during an outage of the
-/// archive, and while the node has not replayed its whole log.
-pub const HISTORY_GAPS_DIGEST: Digest = Digest([2; 32]);
 /// One peer's snapshot requests that may be in progress, or its replies in one queue. Further ones are dropped.
 const MAX_MESSAGES_PER_PEER: usize = MAX_READS_PER_PEER;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -65,16 +54,17 @@ pub struct JoinService {
     peers: Arc<Peers>,
     recorder: Arc<Mutex<SnapshotRecorder>>,
     provider: Mutex<SnapshotProvider>,
-    losses: Arc<AcceptedLosses>,
-    derived_snapshots: DerivedSnapshots,
-    has_deferred_replay: bool,
+    losses: Arc<SignedLosses>,
+    /// The loss that was requested last, encoded as the item of a page.
+    encoded_loss: Mutex<Option<(Digest, Vec<u8>)>>,
     permits: PeerPermits,
     snapshot_replies: ReplyQueue,
     history_replies: ReplyQueue,
     repair_replies: ReplyQueue,
+    loss_replies: ReplyQueue,
 }
 
-/// The access of the `join`, the `history` or the `repair` thread to the peers.
+/// The access of the `join`, `history`, `repair` or `losses` thread to the peers.
 pub struct JoinClient {
     pub clock: Clock,
     pub peers: Arc<Peers>,
@@ -97,16 +87,15 @@ fn send_reply(peers: &Peers, peer: NodeId, reply: &JoinReply) {
 }
 
 impl JoinService {
-    /// Also returns the clients of the `join`, the `history` and the `repair` thread.
+    /// Also returns the clients of the `join`, `history`, `repair` and `losses` threads.
     pub fn start(
         clock: Clock,
         ledger: Arc<Ledger>,
         peers: Arc<Peers>,
         recorder: Arc<Mutex<SnapshotRecorder>>,
-        losses: Arc<AcceptedLosses>,
-        has_deferred_replay: bool,
-    ) -> (Arc<Self>, [JoinClient; 3]) {
-        let [snapshot, history, repair] = [(); 3].map(|()| {
+        losses: Arc<SignedLosses>,
+    ) -> (Arc<Self>, [JoinClient; 4]) {
+        let [snapshot, history, repair, loss] = [(); 4].map(|()| {
             let (sender, replies) = crossbeam_channel::unbounded();
             let queue = ReplyQueue { permits: PeerPermits::default(), sender };
             (queue, JoinClient { clock, peers: peers.clone(), replies })
@@ -117,16 +106,16 @@ impl JoinService {
             peers,
             recorder,
             losses,
-            derived_snapshots: DerivedSnapshots::default(),
-            has_deferred_replay,
+            encoded_loss: Mutex::default(),
             provider: Mutex::default(),
             permits: PeerPermits::default(),
             snapshot_replies: snapshot.0,
             history_replies: history.0,
             repair_replies: repair.0,
+            loss_replies: loss.0,
         });
         tokio::spawn(service.clone().remove_expired_snapshots());
-        (service, [snapshot.1, history.1, repair.1])
+        (service, [snapshot.1, history.1, repair.1, loss.1])
     }
 
     async fn remove_expired_snapshots(self: Arc<Self>) {
@@ -147,7 +136,7 @@ impl JoinHandler for Arc<JoinService> {
                     send_reply(peers, peer, &JoinReply::History { epoch, page })
                 };
                 let next_block = (epoch, Height(request.first_index.saturating_add(1)));
-                let certificates = match self.losses.contains_block(next_block) {
+                let certificates = match self.losses.get_ranges().contains_block(next_block) {
                     true => PageCertificates::Undamaged,
                     false => PageCertificates::Logged,
                 };
@@ -165,35 +154,25 @@ impl JoinHandler for Arc<JoinService> {
                     send,
                 );
             }
-            JoinRequest::Snapshot(request) => {
-                let Some(permit) = self.permits.try_acquire_permit(peer) else { return };
-                let service = self.clone();
-                tokio::task::spawn_blocking(move || {
-                    let reply = match request {
-                        SnapshotRequest::Page { digest, request } if is_history_digest(digest) => {
-                            SnapshotReply::Page { digest, page: service.read_page(digest, request) }
-                        }
-                        _ => {
-                            let mut provider = service.provider.lock();
-                            let now = service.clock.read_time();
-                            provider.handle_request(now, peer, request, || service.recorder.lock())
-                        }
-                    };
-                    drop(permit);
-                    send_reply(&service.peers, peer, &JoinReply::Snapshot(reply));
-                });
+            JoinRequest::Snapshot(request) => self.spawn_reply(peer, move |service| {
+                let (mut provider, now) = (service.provider.lock(), service.clock.read_time());
+                let lock_recorder = || service.recorder.lock();
+                JoinReply::Snapshot(provider.handle_request(now, peer, request, lock_recorder))
+            }),
+            JoinRequest::LossDigests => {
+                let digests = self.losses.list_losses().into_keys().collect();
+                send_reply(&self.peers, peer, &JoinReply::LossDigests(digests));
             }
+            JoinRequest::Loss { digest, request } => self.spawn_reply(peer, move |service| {
+                JoinReply::Loss { digest, page: service.read_loss_page(digest, request) }
+            }),
         }
     }
 
     fn queue_reply(&self, sender: NodeId, host_key: PublicKey, reply: JoinReply) {
         let queue = match reply {
             JoinReply::Repair { .. } => &self.repair_replies,
-            JoinReply::Snapshot(SnapshotReply::Page { digest, .. })
-                if is_history_digest(digest) =>
-            {
-                &self.history_replies
-            }
+            JoinReply::LossDigests(_) | JoinReply::Loss { .. } => &self.loss_replies,
             JoinReply::History { .. } => &self.history_replies,
             JoinReply::Snapshot(_) => &self.snapshot_replies,
         };
@@ -204,42 +183,28 @@ impl JoinHandler for Arc<JoinService> {
     }
 }
 
-/// Whether the `history` thread requests `digest`, which then names no attested snapshot.
-fn is_history_digest(digest: Digest) -> bool {
-    [STORED_SNAPSHOTS_DIGEST, ACCEPTED_LOSSES_DIGEST, HISTORY_GAPS_DIGEST].contains(&digest)
-        || GapQuery::decode_digest(digest).is_some()
-}
-
 impl JoinService {
-    /// Answers a request for which [`is_history_digest`] holds.
-    fn read_page(&self, digest: Digest, request: PageRequest) -> Page<Vec<u8>> {
-        let ledger = &self.stored_blocks.ledger;
-        let item = match (digest, request.first_index) {
-            (STORED_SNAPSHOTS_DIGEST, index) => {
-                let mut stored =
-                    ledger.iter_snapshots_after_gaps().filter(|it| it.has_recent_blocks());
-                stored.nth(index as usize).map(JoinSnapshot::encode)
-            }
-            (ACCEPTED_LOSSES_DIGEST, 0) => Some(encode(&self.losses.list_losses())),
-            (HISTORY_GAPS_DIGEST, 0) => {
-                let may_hide_blocks = self.has_deferred_replay
-                    || ledger.has_log_gaps()
-                    || ledger.get_status().archive.is_some_and(|it| it.unreachable_since.is_some());
-                (!may_hide_blocks).then(|| encode(&ledger.list_history_gaps()))
-            }
-            (_, 0) => GapQuery::decode_digest(digest).and_then(|it| self.encode_gap_end(it)),
-            _ => None,
-        };
-        Page::from_items(request, item)
+    fn spawn_reply(
+        self: &Arc<Self>,
+        peer: NodeId,
+        build_reply: impl FnOnce(&Self) -> JoinReply + Send + 'static,
+    ) {
+        let Some(permit) = self.permits.try_acquire_permit(peer) else { return };
+        let service = self.clone();
+        tokio::task::spawn_blocking(move || {
+            let reply = build_reply(&service);
+            drop(permit);
+            send_reply(&service.peers, peer, &reply);
+        });
     }
 
-    fn encode_gap_end(&self, GapQuery { first_block, end_size }: GapQuery) -> Option<Vec<u8>> {
-        let ledger = &self.stored_blocks.ledger;
-        let derived = self.derived_snapshots.derive_snapshot(ledger, &self.losses, first_block);
-        (ledger.iter_snapshots_after_gaps().chain(derived.as_deref()))
-            .filter(|snapshot| snapshot.state().get_epoch_and_height() >= first_block)
-            .min_by_key(|snapshot| snapshot.state().get_epoch_and_height())
-            .filter(|snapshot| snapshot.state().frontier().size() < end_size)
-            .map(JoinSnapshot::encode)
+    fn read_loss_page(&self, digest: Digest, request: PageRequest) -> Page<Vec<u8>> {
+        let Some(loss) = self.losses.list_losses().remove(&digest) else {
+            return Page::from_items(request, []);
+        };
+        let mut cached = self.encoded_loss.lock();
+        cached.take_if(|(cached_digest, _)| *cached_digest != digest);
+        let (_, encoded) = cached.get_or_insert_with(|| (digest, encode(&encode(&loss))));
+        Page::from_encoded_item(request, encoded)
     }
 }

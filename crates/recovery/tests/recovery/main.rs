@@ -5,6 +5,7 @@ mod exhaustive;
 mod false_reports;
 mod install;
 mod known_issues;
+mod lost_boundaries;
 mod plans;
 mod stream_heads;
 

@@ -145,7 +145,9 @@ impl Host {
                 }
                 JoinReply::History { epoch, page }
             }
-            JoinRequest::Repair { .. } => unreachable!("a simulated disk has no damage"),
+            JoinRequest::Repair { .. } | JoinRequest::LossDigests | JoinRequest::Loss { .. } => {
+                unreachable!("a simulated disk has no damage")
+            }
         };
         environment.send_packet(Recipients::One(sender), Packet::JoinReply(reply));
     }
@@ -182,7 +184,9 @@ impl Host {
             JoinReply::History { epoch, page } => {
                 self.handle_history_page(sender, epoch, page, environment)?
             }
-            JoinReply::Repair { .. } => unreachable!("a simulated disk has no damage"),
+            JoinReply::Repair { .. } | JoinReply::LossDigests(_) | JoinReply::Loss { .. } => {
+                unreachable!("a simulated disk has no damage")
+            }
         }
         self.send_join_requests(environment);
         Ok(())

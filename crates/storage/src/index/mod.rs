@@ -181,6 +181,17 @@ impl Index {
         self.close_state = state.close_state();
     }
 
+    /// J7: like [`Index::apply_commit`], for blocks that a signed loss commits. `certificate` stays.
+    pub fn apply_uncertified(
+        &mut self,
+        blocks: &[Arc<ExecutedBlock>],
+        extents: &[Extent],
+        state: &CommittedState,
+    ) {
+        blocks.iter().zip(extents).for_each(|(block, extent)| self.push_block(block, *extent));
+        self.close_state = state.close_state();
+    }
+
     fn push_block(&mut self, block: &ExecutedBlock, extent: Extent) {
         let row = BlockRow::new(extent, block.full_block.id.digest);
         self.tables[TableId::Blocks.get_index()].push(&row);

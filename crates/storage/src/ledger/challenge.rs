@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use nuvale_types::{ArchiveId, Digest, Domain};
 
-use super::{Leaf, Ledger, LedgerReader};
+use super::{Holding, Leaf, Ledger, LedgerReader};
 use crate::StorageError;
 use crate::archive::{Archive, ArchiveFault};
 
@@ -59,14 +59,16 @@ impl LedgerReader<'_> {
         // The samples would miss a small archived share of the entries.
         let mut archives = self.ledger.iter_stores().filter_map(|it| it.tiers().archive.as_ref());
         archives.try_for_each(|archive| archive.check_readable()).map_err(StorageError::from)?;
+        let (lost, holdings) = (self.ledger.get_lost_ranges(), self.ledger.get_holdings());
         let (mut digest, mut positions) = (nonce, Vec::new());
         for _ in 0..SAMPLE_COUNT.min(size) {
             let position = u64::from_le_bytes(digest.0.as_chunks().0[0]) % size;
-            let leaf = match self
-                .ledger
-                .iter_lost_gaps()
-                .any(|it| it.get_gap_positions().contains(&position))
-            {
+            // Nodes differ in which lost entries they hold, and must give one answer.
+            let is_lost = lost.contains_position(position)
+                || holdings
+                    .iter_ranges(Holding::AcceptedLoss)
+                    .any(|it| it.positions.contains(&position));
+            let leaf = match is_lost {
                 true => None,
                 false => self.read_leaves(position..position + 1, 0, |_, _| true)?.pop(),
             };

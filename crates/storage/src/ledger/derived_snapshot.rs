@@ -18,27 +18,19 @@ struct ParentState {
 }
 
 impl Ledger {
-    /// If `damaged` is indexed and unreadable, returns a later block before which a snapshot can be derived.
-    /// The search doubles its step, and probes `expected` on its way, so it can pass over a short intact range.
-    pub fn find_block_after_damage(
+    /// A block after `damaged` before which a snapshot can be derived. It is the next one unless rows of the
+    /// tables are lost too. The search then doubles its step, so it can pass over a short usable range.
+    pub(super) fn find_block_after_damage(
         &self,
         damaged: (Epoch, Height),
-        expected: (Epoch, Height),
     ) -> Option<(Epoch, Height)> {
         let store = self.find_store_of(damaged.0, damaged.1).ok()?;
         let (reader, first_row) = (store.get_reader(), store.find_row_index(damaged.0, damaged.1)?);
-        reader.read_block_record(first_row).err()?;
         let last_row = store.get_rows(TableId::Blocks).end - 1;
-        let is_expected = |row| Ok(store.index.read().get_block_height(row) >= expected);
-        let expected_row = search_range(first_row..last_row, is_expected).ok()?;
         let is_usable = |row| reader.read_parent_state(row).is_ok();
         let mut failed_row = first_row;
         while failed_row < last_row {
-            let (origin, limit) = match failed_row < expected_row {
-                true => (first_row, expected_row),
-                false => (expected_row, last_row),
-            };
-            let row = limit.min(2 * failed_row + 1 - origin);
+            let row = last_row.min(2 * failed_row + 1 - first_row);
             if is_usable(row) {
                 let row = search_range(failed_row + 1..row, |row| Ok(is_usable(row))).ok()?;
                 return Some(store.index.read().get_block_height(row));
@@ -49,7 +41,7 @@ impl Ledger {
     }
 
     /// The state before a block of [`Ledger::find_block_after_damage`]. It reads no earlier block.
-    pub fn derive_snapshot_before(
+    pub(super) fn derive_snapshot_before(
         &self,
         (epoch, height): (Epoch, Height),
     ) -> Result<JoinSnapshot, StorageError> {

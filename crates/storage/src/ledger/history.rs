@@ -3,25 +3,21 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use nuvale_execution::{CommittedState, JoinSnapshot};
-use nuvale_types::merkle::{Subtree, SubtreeSource};
+use nuvale_execution::{BlockKey, CommittedState, JoinSnapshot, LostRange, get_next_key};
+use nuvale_types::merkle::{Subtree, SubtreeSource, hash_children};
 use nuvale_types::{
     Committee, Digest, Entry, Epoch, Header, Height, MemberId, Position, StreamKey,
 };
 
-use super::{BlockPage, Leaf, Ledger, LedgerReader};
+use super::{BlockPage, Holding, HoldingRange, Leaf, Ledger, LedgerReader};
 use crate::StorageError;
+use crate::index::Index;
 
 pub(crate) struct History {
     /// The previous part of the log, with any history of its own. It ends a few blocks above the snapshot once it is complete.
     pub ledger: Arc<Ledger>,
     pub snapshot: JoinSnapshot,
-    /// See [`crate::HistoryWriter::accept_gap`].
-    pub is_gap_accepted: Arc<AtomicBool>,
-    /// See [`crate::HistoryWriter::set_gap_refused`].
-    pub is_gap_refused: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,37 +26,55 @@ pub struct HistoryStatus {
     pub snapshot_size: u64,
     /// Those that the node has yet to fetch.
     pub missing_entry_count: u64,
-    /// Those that a recovery has accepted as lost, and that no peer serves (J7).
+    /// Those that it lacks within the signed losses (J7).
     pub lost_entry_count: u64,
-    /// Whether it has executed every block that is not lost.
+    /// Whether it has fetched every block outside the signed losses.
     pub is_complete: bool,
 }
 
 impl Ledger {
-    /// Returns `None` unless the node has joined from a snapshot.
+    /// Returns `None` unless the node has joined from a snapshot, or lacks lost blocks.
     pub fn find_history_status(&self) -> Option<HistoryStatus> {
-        self.history.as_ref().map(History::get_status)
+        let holdings = self.get_holdings();
+        let is_reported =
+            self.history.is_some() || holdings.contains_holding(Holding::AcceptedLoss);
+        is_reported.then(|| HistoryStatus {
+            snapshot_size: self.history.as_ref().map_or(0, History::get_size),
+            missing_entry_count: holdings.count_entries(Holding::Missing),
+            lost_entry_count: holdings.count_entries(Holding::AcceptedLoss),
+            is_complete: !holdings.contains_holding(Holding::Missing),
+        })
     }
 
-    /// The snapshots that the previous part of the log does not reach, newest first.
-    pub fn iter_snapshots_after_gaps(&self) -> impl Iterator<Item = &JoinSnapshot> {
-        let histories = self.iter_stores().filter_map(|store| store.history.as_ref());
-        histories.filter(|history| history.has_gap()).map(|history| &history.snapshot)
+    /// J6: `gap` with the blocks next to it whose times rest on an unconfirmed boundary.
+    pub(super) fn widen_to_undated_blocks(&self, gap: &HoldingRange) -> Range<BlockKey> {
+        let Range { mut start, mut end } = gap.blocks;
+        let mut histories = self.iter_stores().filter_map(|store| store.history.as_ref());
+        if let Some(history) = histories.find(|history| history.get_gap().blocks == gap.blocks) {
+            let index = history.ledger.index.read();
+            let (tip, certified) =
+                (index.get_epoch_and_height(), history.ledger.get_certified_key(&index));
+            drop(index);
+            if history.is_boundary_unconfirmed(tip) {
+                start = get_next_key(certified);
+            }
+            let holdings = self.get_holdings();
+            if history.is_boundary_unconfirmed(history.state().get_epoch_and_height())
+                && !holdings.iter_ranges(Holding::AcceptedLoss).any(|it| it.blocks.contains(&end))
+            {
+                end = get_next_key(end);
+            }
+        }
+        start..end
     }
 
-    /// The positions that are missing or lost, newest first.
-    pub fn list_history_gaps(&self) -> Vec<Range<u64>> {
-        let histories = self.iter_stores().filter_map(|store| store.history.as_ref());
-        histories.map(History::get_gap_positions).filter(|gap| !gap.is_empty()).collect()
-    }
-
-    pub(crate) fn get_indexed_size(&self) -> u64 {
-        self.index.read().size()
-    }
-
-    /// J7: the histories whose snapshots follow lost blocks, newest first.
-    pub(super) fn iter_lost_gaps(&self) -> impl Iterator<Item = &History> {
-        self.iter_stores().filter_map(|store| store.history.as_ref()).filter(|it| it.is_gap_lost())
+    /// The last block of this store's `index` that a certificate commits, or else the one that it continues.
+    fn get_certified_key(&self, index: &Index) -> BlockKey {
+        let certified =
+            index.certificate.as_ref().map(|it| (it.header.epoch, it.committed_block().height));
+        let initial = self.history.as_ref().map(|history| history.state().get_epoch_and_height());
+        let genesis = (index.epochs.current().epoch(), Height(0));
+        certified.max(initial).map_or(genesis, |key| key.max(genesis))
     }
 
     /// This store, and then each earlier one.
@@ -113,43 +127,39 @@ impl History {
         self.state().frontier().size()
     }
 
-    fn get_status(&self) -> HistoryStatus {
-        let earlier = self.ledger.find_history_status();
-        let is_lost = self.is_gap_lost() && self.is_gap_refused.load(Ordering::Relaxed);
-        let gap_entry_count = self.count_gap_entries();
-        let lost_count = if is_lost { gap_entry_count } else { 0 };
-        HistoryStatus {
-            snapshot_size: self.get_size(),
-            missing_entry_count: gap_entry_count - lost_count
-                + earlier.map_or(0, |it| it.missing_entry_count),
-            lost_entry_count: lost_count + earlier.map_or(0, |it| it.lost_entry_count),
-            is_complete: (is_lost || !self.has_gap()) && earlier.is_none_or(|it| it.is_complete),
+    /// Between the previous part and the snapshot. It may be empty.
+    pub(super) fn get_gap(&self) -> HoldingRange {
+        let index = self.ledger.index.read();
+        let [start, end] = [index.get_epoch_and_height(), self.state().get_epoch_and_height()];
+        HoldingRange {
+            blocks: get_next_key(start)..get_next_key(end),
+            positions: index.size()..self.get_size(),
+            holding: Holding::Missing,
         }
+    }
+
+    /// J6: whether `block` is an end of the gap of which only the checkpoint is proved.
+    pub(super) fn is_boundary_unconfirmed(&self, block: BlockKey) -> bool {
+        let (lost, index) = (self.ledger.get_lost_ranges(), self.ledger.index.read());
+        let mut ranges = lost.get_ranges().iter();
+        if block == self.state().get_epoch_and_height() {
+            let (tip, is_proved) = (self.state().tip(), self.snapshot.has_recent_blocks());
+            let confirms_resume = |it: &LostRange| {
+                it.is_resume_confirmed
+                    && (it.resume.epoch, it.resume.height) == block
+                    && it.resume.size == tip.checkpoint.size
+            };
+            return !is_proved
+                && index.get_epoch_and_height() < block
+                && !ranges.any(confirms_resume);
+        }
+        block == index.get_epoch_and_height()
+            && block > self.ledger.get_certified_key(&index)
+            && !ranges.any(|it| it.is_before_confirmed && it.get_before_key() == block)
     }
 
     pub(super) fn has_gap(&self) -> bool {
         self.ledger.index.read().get_epoch_and_height() < self.state().get_epoch_and_height()
-    }
-
-    fn is_gap_lost(&self) -> bool {
-        self.is_gap_accepted.load(Ordering::Relaxed) && self.has_gap()
-    }
-
-    /// The heights of `epoch` between the previous part and the snapshot. They may exceed the epoch's end.
-    pub(super) fn get_gap_heights(&self, epoch: Epoch) -> Range<u64> {
-        let get_next_height =
-            |(last_epoch, Height(height)): (Epoch, Height)| match last_epoch.cmp(&epoch) {
-                std::cmp::Ordering::Less => 1,
-                std::cmp::Ordering::Equal => height + 1,
-                std::cmp::Ordering::Greater => u64::MAX,
-            };
-        get_next_height(self.ledger.index.read().get_epoch_and_height())
-            ..get_next_height(self.state().get_epoch_and_height())
-    }
-
-    /// Between the previous part and the snapshot.
-    pub(super) fn get_gap_positions(&self) -> Range<u64> {
-        self.ledger.index.read().size()..self.get_size()
     }
 
     /// Between the previous part and the snapshot.
@@ -216,7 +226,7 @@ impl History {
         size: u64,
     ) -> Result<Vec<(Position, Entry)>, StorageError> {
         let last_sequence = self.state().streams().get_head(stream).next_sequence - 1;
-        // J6: the heads of a part before a gap may be those of a faulty peer.
+        // J6: the heads of a part before a gap may be those of a false report.
         let is_complete = self.count_gap_entries() == 0
             && (!self.has_gap()
                 || self.ledger.get_stream_head(stream).next_sequence == last_sequence + 1);
@@ -228,7 +238,8 @@ impl History {
         }
     }
 
-    /// The snapshot's frontier has every hash that a proof of later entries needs.
+    /// The snapshot's frontier has every hash that a proof of later entries needs. A signed loss may have
+    /// those that a proof of earlier entries needs.
     pub(super) fn get_subtree_hash(
         &self,
         reader: LedgerReader<'_>,
@@ -238,7 +249,18 @@ impl History {
             return Ok(self.state().frontier().hashes()[index]);
         }
         match self.get_reader(reader).get_subtree_hash(subtree) {
-            Err(StorageError::OutOfRange { .. }) => Err(StorageError::MissingHistory),
+            Err(StorageError::OutOfRange { size, .. }) => {
+                match self.ledger.get_lost_ranges().find_subtree_hash(subtree) {
+                    Some(hash) => Ok(hash),
+                    None if subtree.get_leaf_range().start < size && subtree.level > 0 => {
+                        let (level, index) = (subtree.level - 1, 2 * subtree.index);
+                        let get_hash =
+                            |index| self.get_subtree_hash(reader, Subtree { level, index });
+                        Ok(hash_children(&get_hash(index)?, &get_hash(index + 1)?))
+                    }
+                    None => Err(StorageError::MissingHistory),
+                }
+            }
             result => result,
         }
     }

@@ -4,6 +4,7 @@ mod archiver;
 mod block_rows;
 mod block_search;
 mod blocks;
+mod boundaries;
 mod certificates;
 mod challenge;
 mod check;
@@ -13,8 +14,10 @@ mod durable_size;
 mod entries;
 mod gap_repair;
 mod history;
-mod missing_positions;
+mod holdings;
+mod holdings_scan;
 mod pacer;
+mod padded_blocks;
 mod payloads;
 mod pending_repairs;
 mod pending_snapshots;
@@ -40,6 +43,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use nuvale_execution::LostRanges;
 use nuvale_types::{Epoch, EpochChain, Header, Height, VerifiedCertificate};
 use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
@@ -52,7 +56,9 @@ use durable_size::DurableSize;
 pub use entries::Leaf;
 pub(crate) use history::History;
 pub use history::HistoryStatus;
-pub use missing_positions::{HistoryScan, MissingHistory};
+pub use holdings::{Holding, HoldingRange, Holdings};
+pub use holdings_scan::HistoryScan;
+use padded_blocks::PaddedBlocks;
 use pending_repairs::{PendingRepair, RepairList};
 pub use reader::LedgerReader;
 use recent_batches::RecentBatches;
@@ -101,6 +107,8 @@ pub struct Ledger {
     damaged_pages: Mutex<BTreeSet<(TableId, u64)>>,
     /// Of each of those two queues.
     max_queued_repairs: usize,
+    lost_ranges: Mutex<Arc<LostRanges>>,
+    padded_blocks: Mutex<PaddedBlocks>,
     block_summaries: Mutex<BlockSummaries>,
     log_gap: Option<Mutex<LogGap>>,
     /// By segment.
@@ -149,6 +157,8 @@ impl Ledger {
             damaged_blocks: Mutex::default(),
             damaged_pages: Mutex::default(),
             max_queued_repairs,
+            lost_ranges: Mutex::default(),
+            padded_blocks: Mutex::default(),
             block_summaries: Mutex::default(),
             log_gap: log_gap.map(Mutex::new),
             replacements: Mutex::default(),
@@ -208,6 +218,9 @@ impl Ledger {
 
     /// `offset` is within the block.
     fn report_damaged_block(&self, row: u64, offset: LogOffset) -> StorageError {
+        if self.check_padding(row) {
+            return StorageError::MissingHistory;
+        }
         let (epoch, height) = self.index.read().get_block_height(row);
         let repair = self.queue_block_repair(row).then_some(PendingRepair::Block(epoch, height));
         self.store_found_damage(repair, FileId::Segment(offset.segment));

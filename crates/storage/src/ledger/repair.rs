@@ -121,6 +121,7 @@ impl Ledger {
                 }
             }
         }
+        self.padded_blocks.lock().remove_row(row_index);
         self.damaged_blocks.lock().remove(&(header.epoch, header.height));
         self.remove_completed_repairs().map(|()| true)
     }

@@ -75,6 +75,7 @@ struct Repairer {
     restore_backoff: Backoff,
     list_backoff: Backoff,
     evidence_backoff: Backoff,
+    padding_backoff: Backoff,
     rebuild_backoff: Backoff,
     check_backoffs: HashMap<FileId, Backoff>,
 }
@@ -90,6 +91,7 @@ impl Repairer {
             }
         }
         self.continue_search(ledger, stop);
+        self.padding_backoff.run_step(|| Ok(ledger.pad_lost_blocks().map(|()| true)?));
         self.list_backoff.run_step(|| Ok(ledger.flush_repair_list().map(|()| true)?));
         self.check_listed_files(ledger, stop);
         let rebuilt_count = ledger.status.lock().rebuilt_page_total;

@@ -30,14 +30,16 @@ pub struct StorageStatus {
     /// Whether a write is waiting for disk space.
     pub is_disk_full: bool,
     pub archive: Option<ArchiveStatus>,
-    /// Set if the node has joined from a snapshot.
+    /// Set if the node has joined from a snapshot, or lacks lost blocks.
     pub history: Option<HistoryStatus>,
 }
 
 impl Ledger {
     pub fn get_status(&self) -> StorageStatus {
         let totals = *self.status.lock();
-        let damaged_block_count = self.damaged_blocks.lock().len() as u64;
+        let (lost, padded) = (self.get_lost_ranges(), self.padded_blocks.lock().ranges.clone());
+        let unsigned_count = padded.iter().filter(|it| !lost.contains_blocks(&it.blocks)).count();
+        let damaged_block_count = (self.damaged_blocks.lock().len() + unsigned_count) as u64;
         let damaged_page_count = self.damaged_pages.lock().len() as u64;
         let damaged_file_count =
             self.repair_list.lock().iter_files().count() as u64 + u64::from(self.log_gap.is_some());

@@ -2,19 +2,20 @@
 //! lacks after a join or the loss of its file.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::bounded;
-use nuvale_execution::{CloseState, Commit, CommittedState};
+use nuvale_execution::{BlockKey, CloseState, Commit, CommittedState};
 use nuvale_types::encoding::decode;
-use nuvale_types::{Epoch, Header};
+use nuvale_types::{Epoch, Header, Height};
 use parking_lot::Mutex;
 
-use super::Ledger;
 use super::pacer::StopSignal;
 use super::time_index::{LegacyRun, Run, TimeIndex};
+use super::{Holding, Ledger};
 use crate::envelope::FileKind;
 use crate::log::LogId;
 use crate::worker::{Worker, lower_thread_priority};
@@ -149,7 +150,13 @@ impl Ledger {
         let end =
             epochs.get_committee(epoch.next()).ok().map(|next| next.genesis_block().checkpoint);
         let is_sealed = |header: &Header| end.is_some_and(|end| header.checkpoint.size >= end.size);
-        for header in headers.iter().take_while(|it| !self.is_in_gap(epoch, it.height.0)) {
+        let undated = self.list_undated_blocks();
+        let is_dated =
+            |header: &&Header| !undated.iter().any(|it| it.contains(&(epoch, header.height)));
+        if !is_dated(&&headers[0]) {
+            return Ok(false);
+        }
+        for header in headers.iter().take_while(is_dated) {
             self.times.push_header(header, is_sealed(header));
         }
         self.convert_legacy_run(epoch, last_height, is_sealed).map(|()| true)
@@ -186,23 +193,34 @@ impl Ledger {
         height: u64,
         last_height: u64,
     ) -> Option<(u64, u64)> {
-        let gap = self.iter_lost_gaps().find(|it| it.get_gap_heights(epoch).contains(&height))?;
-        let lost_height = last_height.min(gap.get_gap_heights(epoch).end - 1);
+        let (holdings, block) = (self.get_holdings(), (epoch, Height(height)));
+        let mut gaps = holdings.iter_ranges(Holding::AcceptedLoss);
+        let (gap, blocks) = gaps.find_map(|gap| {
+            Some((gap, self.widen_to_undated_blocks(gap))).filter(|it| it.1.contains(&block))
+        })?;
+        let (end_epoch, Height(end_height)) = blocks.end;
+        let lost_height =
+            if end_epoch > epoch { last_height } else { last_height.min(end_height - 1) };
         Some(match self.get_epochs().find_last_proposed_block(epoch) {
             Some(block) if block.height.0 <= lost_height => (lost_height, block.checkpoint.size),
-            _ => (lost_height, gap.get_gap_positions().end),
+            _ if blocks.end == gap.blocks.end => (lost_height, gap.positions.end),
+            _ => (lost_height, self.read_header(epoch, Height(lost_height)).ok()??.checkpoint.size),
         })
     }
 
-    fn is_in_gap(&self, epoch: Epoch, height: u64) -> bool {
-        let mut histories = self.iter_stores().filter_map(|store| store.history.as_ref());
-        histories.any(|it| it.has_gap() && it.get_gap_heights(epoch).contains(&height))
+    /// The blocks without a proved time, whether or not they are lost.
+    fn list_undated_blocks(&self) -> Vec<Range<BlockKey>> {
+        let holdings = self.get_holdings();
+        holdings.iter_unreadable_ranges().map(|gap| self.widen_to_undated_blocks(gap)).collect()
     }
 
     /// Starts the index again once a backup has restored a range of lost blocks.
     fn discard_outdated_time_index(&self) {
         let lost_blocks = self.times.index.lock().lost_blocks.clone();
-        if !lost_blocks.into_iter().all(|(epoch, height)| self.is_in_gap(epoch, height)) {
+        let undated = self.list_undated_blocks();
+        let is_undated =
+            |(epoch, height)| undated.iter().any(|it| it.contains(&(epoch, Height(height))));
+        if !lost_blocks.into_iter().all(is_undated) {
             *self.times.index.lock() = TimeIndex::default();
         }
     }

@@ -6,8 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, bounded};
-use nuvale_execution::{Commit, CommittedState};
-use nuvale_types::{Epoch, Height};
+use nuvale_execution::{Commit, CommittedState, ExecutedBlock};
 use parking_lot::Mutex;
 
 use super::Ledger;
@@ -163,8 +162,19 @@ impl LedgerWriter {
         Ok(())
     }
 
-    pub(crate) fn get_epoch_and_height(&self) -> (Epoch, Height) {
-        self.state.get_epoch_and_height()
+    pub(crate) fn state(&self) -> &CommittedState {
+        &self.state
+    }
+
+    /// J7: makes the logged `blocks` of a part of the history readable. A snapshot needs a certificate, so
+    /// none is captured before the next commit.
+    pub(crate) fn apply_uncertified(&mut self, blocks: &[Arc<ExecutedBlock>]) {
+        self.state = self.state.clone().apply_uncertified(blocks);
+        let catalog = self.ledger.log.catalog.lock();
+        let extents = blocks.iter().map(|block| catalog.find_extent(&block.full_block));
+        let extents: Vec<_> = extents.collect::<Option<_>>().expect("the blocks are in the log");
+        drop(catalog);
+        self.ledger.index.write().apply_uncertified(blocks, &extents, &self.state);
     }
 
     /// Writes a snapshot whose replay starts at `log_end`, for a log that gets no more blocks.

@@ -29,18 +29,11 @@ fn assert_derived_snapshot(
     assert_eq!(paths.len(), tables.len());
     paths.iter().for_each(|path| flip_bit(path, 100));
     let node = TestNode::open(directory.path(), build_options());
-    let get_block = |index| {
-        let header = history.iter_blocks().nth(index).unwrap().block.header;
-        (header.epoch, header.height)
-    };
-    let ledger = &node.storage.ledger;
-    assert_eq!(ledger.find_block_after_damage(get_block(end_index), get_block(end_index)), None);
-    for expected_index in [first_index + 1, end_index, end_index + 5] {
-        let found =
-            ledger.find_block_after_damage(get_block(first_index), get_block(expected_index));
-        assert_eq!(found, Some(get_block(end_index)));
-    }
-    let bytes = ledger.derive_snapshot_before(get_block(end_index)).unwrap().encode();
+    let (ledger, state) = (&node.storage.ledger, &node.storage.recovered.state);
+    let report = ledger.build_history_report(&ledger.scan_holdings(Default::default()), state);
+    let resume = report.boundaries.iter().find(|it| it.snapshot.is_some()).unwrap();
+    assert!(resume.verify_proof(state.epochs()).unwrap().is_some());
+    let bytes = resume.snapshot.clone().unwrap();
     let snapshot = JoinSnapshot::decode_for_history(build_genesis(), &bytes).unwrap();
     let expected_id = build_snapshot(history, end_index).state().compute_snapshot_id();
     assert_eq!(snapshot.state().compute_snapshot_id(), expected_id);
@@ -70,7 +63,7 @@ fn a_snapshot_is_derived_without_the_tables_of_the_lost_blocks() {
     assert_derived_snapshot(&history, 0, 120, &["/submissions", "/tree-00"]);
 }
 
-/// The snapshot of a faulty peer omits a stream that has no entry between the two gaps.
+/// The snapshot of a false report omits a stream that has no entry between the two gaps.
 #[test]
 fn an_unconfirmed_stream_head_gives_no_answer() {
     let (directory, omitted) = (tempdir().unwrap(), build_stream(0, 7));

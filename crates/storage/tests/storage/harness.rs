@@ -84,6 +84,13 @@ impl TestNode {
         }
     }
 
+    /// Applies a signed loss, without boundaries, of exactly the gaps.
+    pub fn accept_gaps(&mut self) {
+        let mut lost = nuvale_execution::LostRanges::default();
+        lost.insert_blocks(self.storage.history.iter().map(|writer| writer.get_missing_blocks()));
+        self.storage.apply_lost_ranges(&lost.into());
+    }
+
     pub fn get_size(&self) -> u64 {
         self.storage.ledger.get_certificate().map_or(0, |certificate| certificate.checkpoint().size)
     }

@@ -506,7 +506,8 @@ fn a_search_by_time_fails_only_within_lost_blocks() {
         let directory = tempdir().unwrap();
         let mut node = join(&history, gap.end as usize, directory.path(), build_options());
         fill_history(&mut node, &history, gap.start as usize);
-        node.storage.history[0].accept_gap();
+        node.storage.ledger.get_reader().answer_challenge(Digest::ZERO, 1).unwrap_err();
+        node.accept_gaps();
         let (reader, size) = (node.storage.ledger.get_reader(), get_position(u64::MAX));
         wait_until("the time index is complete", || reader.list_block_spans([]).is_ok());
         for time_ms in 1..500 {
@@ -522,20 +523,17 @@ fn a_search_by_time_fails_only_within_lost_blocks() {
                 assert_eq!(spans[0].timestamp_ms, leaf_times_ms[position as usize]);
             }
         }
-        reader.answer_challenge(Digest::ZERO, size).unwrap_err();
-        node.storage.history[0].set_gap_refused(true);
         reader.answer_challenge(Digest::ZERO, size).unwrap();
     }
 }
 
-/// The proof needs the hash of a subtree that has both the last stored entries and the first lost ones.
+/// The proof needs the hashes of the first lost entries, which no report has had.
 #[test]
 fn known_issue_an_entry_before_lost_blocks_has_an_inclusion_proof() {
     let (history, directory) = (History::with_blocks(200), tempdir().unwrap());
     let mut node = join(&history, 150, directory.path(), build_options());
     fill_history(&mut node, &history, 20);
-    node.storage.history[0].accept_gap();
-    node.storage.history[0].set_gap_refused(true);
+    node.accept_gaps();
     let (reader, size) = (node.storage.ledger.get_reader(), node.get_size());
     assert!(reader.read_leaves(0..1, 2000, |_, _| true).unwrap() == history.leaves[..1]);
     prove_inclusion(&reader, size - 1, size).unwrap();

@@ -274,7 +274,11 @@ fn missing_positions_include_lost_segments_and_known_damage() {
                 wait_until("blocks are queued", || ledger.get_status().damaged_block_count > 0);
             }
             let actual = Vec::from_iter(
-                ledger.find_missing_history(Default::default()).positions.into_iter().flatten(),
+                ledger
+                    .scan_holdings(Default::default())
+                    .list_unreadable_positions()
+                    .into_iter()
+                    .flatten(),
             );
             let is_unreadable = |position: &u64| {
                 ledger.get_reader().read_leaves(*position..position + 1, 1, |_, _| true).is_err()
@@ -294,8 +298,9 @@ fn missing_positions_include_damage_that_nothing_has_read() {
     overwrite_bytes(&get_segment_path(directory.path(), 0), extent.offset.byte.into(), &zeros);
     let node = TestNode::open(directory.path(), build_options());
     let ledger = &node.storage.ledger;
-    let nuvale_storage::MissingHistory { positions: actual, blocks } =
-        ledger.find_missing_history(Default::default());
+    let holdings = ledger.scan_holdings(Default::default());
+    let (actual, blocks) =
+        (holdings.list_unreadable_positions(), holdings.list_unreadable_blocks());
     assert_eq!(blocks, Vec::from_iter(Some((Epoch(0), Height(10))..(Epoch(0), Height(11)))));
     let is_unreadable = |position: &u64| {
         ledger.get_reader().read_leaves(*position..position + 1, 1, |_, _| true).is_err()

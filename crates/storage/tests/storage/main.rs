@@ -16,6 +16,7 @@ mod join;
 mod known_damage;
 mod log_gaps;
 mod lost_files;
+mod lost_ranges;
 mod reads;
 mod slow_disk;
 mod times;

@@ -320,7 +320,7 @@ fn open_after_loss(
     commits.push(history.builder.commit_batches(Vec::new()));
     let mut node = TestNode::open(directory, build_options());
     node.storage.history[0].append_commits(&history.commits[..kept_count]).unwrap();
-    node.storage.history[0].accept_gap();
+    node.accept_gaps();
     node.commit(&commits);
     wait_for_block_times(&node.storage.ledger, position + 2);
     (node, history, position)

@@ -205,6 +205,9 @@ impl Arguments {
 async fn prepare_audit(arguments: &Arguments, genesis: &Committee) -> anyhow::Result<Audit> {
     let mut audit = Audit::new(genesis.clone(), Vec::new());
     audit.is_full = arguments.is_full;
+    let (cluster_file, epochs) =
+        (arguments.cluster.get_cluster_file(), arguments.cluster.load_epochs()?);
+    audit.losses = nuvale_node::read_resume_states(&cluster_file, &epochs).into();
     audit.max_bytes_per_second =
         arguments.max_mb_per_s.and_then(|rate| NonZero::new(u64::from(rate.get()) * 1_000_000));
     if let Some(path) = &arguments.resume_file {

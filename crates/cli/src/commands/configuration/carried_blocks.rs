@@ -3,16 +3,14 @@
 
 use std::sync::Arc;
 
-use base64::prelude::{BASE64_STANDARD, Engine};
 use nuvale_execution::FullBlock;
-use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{EpochChain, RecoveryPlan, VerifyError};
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 /// Lowest first. In JSON it is the Base64 text of the list's binary encoding.
-#[derive(Clone, Default)]
-pub struct CarriedBlocks(pub Vec<Arc<FullBlock>>);
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct CarriedBlocks(#[serde(with = "super::base64_field")] pub Vec<Arc<FullBlock>>);
 
 impl CarriedBlocks {
     pub fn is_empty(&self) -> bool {
@@ -38,18 +36,5 @@ impl CarriedBlocks {
             }
         }
         Ok(())
-    }
-}
-
-impl Serialize for CarriedBlocks {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&BASE64_STANDARD.encode(encode(&self.0)))
-    }
-}
-
-impl<'de> Deserialize<'de> for CarriedBlocks {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let bytes = BASE64_STANDARD.decode(String::deserialize(deserializer)?);
-        decode(&bytes.map_err(D::Error::custom)?).map(Self).map_err(D::Error::custom)
     }
 }

@@ -1,5 +1,6 @@
 //! `nuvale configuration`: shows and changes the nodes, keys and limits of a running ledger.
 
+mod base64_field;
 mod carried_blocks;
 mod diff;
 mod edits;
@@ -209,7 +210,7 @@ async fn submit_change(
 ) -> anyhow::Result<()> {
     let proposal = Proposal::read(path, &mut options.cluster.load_epochs()?)?;
     let Action::Change(change) = proposal.action().clone() else {
-        bail!("{path:?} is a recovery plan, which `nuvale recovery install` applies");
+        bail!("{path:?} is a recovery plan or a loss, which `nuvale recovery install` applies");
     };
     let record =
         ConfigurationRecord { change, signatures: proposal.get_quorum_signatures()?.to_vec() };

@@ -1,17 +1,15 @@
-//! The file that carries a change or a recovery plan from operator to operator.
+//! The file that carries a change, a recovery plan or a loss from operator to operator.
 
 use std::fmt;
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use nuvale_api::files::{create_file, read_json_file, replace_file_with_mode};
-use nuvale_execution::FullBlock;
-use nuvale_types::encoding::encode;
+use nuvale_execution::{FullBlock, SignedLoss};
 use nuvale_types::{
-    AcceptedLoss, ClientRole, Committee, ConfigurationChange, ConfigurationError, Digest, Epoch,
-    EpochChain, EpochProof, Height, OperatorSignature, PlannedSnapshot, RecoveryPlan, SigningKey,
+    ClientRole, Committee, ConfigurationChange, ConfigurationError, Digest, Domain, Epoch,
+    EpochChain, EpochProof, OperatorSignature, PlannedSnapshot, RecoveryPlan, SigningKey,
     VerifyError,
 };
 use serde::{Deserialize, Serialize};
@@ -29,13 +27,16 @@ pub enum Action {
     Change(ConfigurationChange),
     /// C5.
     Recovery(Box<RecoveryPlan>),
+    /// J6: the digest of the proposal's loss. It starts no epoch.
+    Loss(Digest),
 }
 
 impl Action {
-    pub fn get_change(&self) -> &ConfigurationChange {
+    fn find_change(&self) -> Option<&ConfigurationChange> {
         match self {
-            Self::Change(change) => change,
-            Self::Recovery(plan) => &plan.record.change,
+            Self::Change(change) => Some(change),
+            Self::Recovery(plan) => Some(&plan.record.change),
+            Self::Loss(_) => None,
         }
     }
 
@@ -47,13 +48,14 @@ impl Action {
                 plan.record.verify(committee).and_then(|()| plan.validate(committee).map(drop))
             }
             Self::Recovery(plan) => plan.validate(committee).map(drop),
+            Self::Loss(_) => Ok(()),
         }
     }
 
     /// A plan that completes a signed change has no choice of configuration.
     fn find_identity_error(&self, epochs: &EpochChain) -> Option<ConfigurationError> {
         let is_fixed = matches!(self, Self::Recovery(plan) if !plan.record.signatures.is_empty());
-        let change = self.get_change();
+        let change = self.find_change()?;
         let is_open = !is_fixed && change.epoch == epochs.current().epoch().next();
         epochs.check_identities(&change.configuration).err().filter(|_| is_open)
     }
@@ -66,6 +68,7 @@ impl Action {
         match self {
             Self::Change(change) => change.encode_signed_bytes(),
             Self::Recovery(plan) => plan.encode_signed_bytes(),
+            Self::Loss(digest) => Domain::Loss.encode(digest),
         }
     }
 }
@@ -82,8 +85,8 @@ struct ProposalFile {
     blocks: CarriedBlocks,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     snapshot: Option<PlannedSnapshot>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    loss: Option<AcceptedLoss>,
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "super::base64_field")]
+    loss: Option<SignedLoss>,
 }
 
 /// A valid action with valid signatures, which may be fewer than a quorum.
@@ -122,20 +125,25 @@ impl Proposal {
         self
     }
 
-    pub fn with_lost_blocks(mut self, blocks: Vec<Range<(Epoch, Height)>>) -> Self {
-        self.file.loss =
-            (!blocks.is_empty()).then_some(AcceptedLoss { blocks, signatures: Vec::new() });
+    pub fn with_loss(mut self, loss: Option<SignedLoss>) -> Self {
+        self.file.loss = loss;
         self
     }
 
-    /// The lost blocks of a recovery plan, if it has any. Fails unless a quorum has signed them.
-    pub fn find_signed_loss(&self) -> anyhow::Result<Option<&AcceptedLoss>> {
+    /// An unsigned proposal of `loss` alone, whose epoch is the newest of `epochs`.
+    pub fn from_loss(epochs: &EpochChain, loss: SignedLoss) -> anyhow::Result<Self> {
+        let action = Action::Loss(loss.declaration.compute_digest());
+        Ok(Self::new(epochs, action, Vec::new())?.with_loss(Some(loss)))
+    }
+
+    /// The loss of a recovery plan or of a declaration. Fails unless a quorum has signed it.
+    pub fn find_signed_loss(&self) -> anyhow::Result<Option<&SignedLoss>> {
         let Some(loss) = &self.file.loss else { return Ok(None) };
         let (count, required) =
             (loss.signatures.len(), self.committee().configuration().get_operator_quorum());
         ensure!(
             count >= required,
-            "the plan's lost blocks are signed by {count} of the {required} operators that they need"
+            "the lost blocks are signed by {count} of the {required} operators that they need"
         );
         Ok(Some(loss))
     }
@@ -173,16 +181,26 @@ impl Proposal {
                     let signed_bytes = snapshot.encode_signed_bytes(&plan.header);
                     committee.verify_operator_signatures(&signed_bytes, &snapshot.signatures)?;
                 }
-                if let Some(loss) = &file.loss {
-                    let signed_bytes = loss.encode_signed_bytes(&plan.header);
-                    committee.verify_operator_signatures(&signed_bytes, &loss.signatures)?;
-                }
             }
-            Action::Change(_) => {
+            Action::Change(_) | Action::Loss(_) => {
                 VerifyError::check_limit("the snapshot count", file.snapshot.iter().len(), 0)?;
-                VerifyError::check_limit("the loss count", file.loss.iter().len(), 0)?;
                 VerifyError::check_limit("the block count", file.blocks.0.len(), 0)?
             }
+        }
+        let loss_digest = file.loss.as_ref().map(|loss| loss.declaration.compute_digest());
+        let has_expected_loss = match file.action {
+            Action::Change(_) => loss_digest.is_none(),
+            Action::Recovery(_) => true,
+            Action::Loss(digest) => loss_digest == Some(digest),
+        };
+        if !has_expected_loss {
+            return Err(VerifyError::Malformed("the loss does not match the action".into()));
+        }
+        if let Some(loss) = &file.loss {
+            committee.check_epoch(loss.declaration.epoch)?;
+            loss.verify_content(&epochs)?;
+            let signed_bytes = loss.declaration.encode_signed_bytes();
+            committee.verify_operator_signatures(&signed_bytes, &loss.signatures)?;
         }
         Ok(Self { identity_error: file.action.find_identity_error(known_epochs), file, epochs })
     }
@@ -231,8 +249,9 @@ impl Proposal {
         let digest = self.action().compute_digest();
         let digest = (self.file.snapshot.as_ref())
             .map_or(digest, |it| Digest::hash_parts(&[&digest.0, &it.digest.0]));
-        (self.file.loss.as_ref())
-            .map_or(digest, |it| Digest::hash_parts(&[&digest.0, &encode(&it.blocks)]))
+        (self.file.loss.as_ref()).map_or(digest, |it| {
+            Digest::hash_parts(&[&digest.0, &it.declaration.compute_digest().0])
+        })
     }
 
     pub fn sign(&mut self, key: &SigningKey) -> anyhow::Result<()> {
@@ -241,11 +260,8 @@ impl Proposal {
             bail!("the key is not that of an operator of epoch {}", self.committee().epoch());
         };
         self.check_identities()?;
-        let signed = match self.action() {
-            Action::Change(change) => change.sign(operator_id, key),
-            Action::Recovery(plan) => plan.sign(operator_id, key),
-        };
-        add_signatures(&mut self.file.signatures, &[signed]);
+        let signature = key.sign(&self.action().encode_signed_bytes());
+        add_signatures(&mut self.file.signatures, &[OperatorSignature { operator_id, signature }]);
         if let (Action::Recovery(plan), Some(snapshot)) =
             (&self.file.action, &mut self.file.snapshot)
         {
@@ -255,8 +271,8 @@ impl Proposal {
                 &[OperatorSignature { operator_id, signature }],
             );
         }
-        if let (Action::Recovery(plan), Some(loss)) = (&self.file.action, &mut self.file.loss) {
-            let signature = key.sign(&loss.encode_signed_bytes(&plan.header));
+        if let Some(loss) = &mut self.file.loss {
+            let signature = key.sign(&loss.declaration.encode_signed_bytes());
             add_signatures(&mut loss.signatures, &[OperatorSignature { operator_id, signature }]);
         }
         Ok(())
@@ -277,7 +293,7 @@ impl Proposal {
         }
         if let Some(added) = &other.file.loss {
             let loss = self.file.loss.get_or_insert_with(|| added.clone());
-            ensure!(loss.blocks == added.blocks, "it accepts the loss of other blocks");
+            ensure!(loss.declaration == added.declaration, "it accepts the loss of other blocks");
             add_signatures(&mut loss.signatures, &added.signatures);
         }
         if other.carried_blocks().len() > self.carried_blocks().len() {
@@ -311,9 +327,10 @@ fn add_signatures(signatures: &mut Vec<OperatorSignature>, added: &[OperatorSign
 
 impl fmt::Display for Proposal {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (change, epoch) = (self.action().get_change(), self.committee().epoch());
+        let (change, epoch) = (self.action().find_change(), self.committee().epoch());
         writeln!(formatter, "proposal {}", self.compute_digest())?;
-        writeln!(formatter, "ledger {}, epoch {epoch} to {}", change.ledger_id, change.epoch)?;
+        let next_epoch = change.map(|change| format!(" to {}", change.epoch)).unwrap_or_default();
+        writeln!(formatter, "ledger {}, epoch {epoch}{next_epoch}", self.epochs.ledger_id())?;
         if let Action::Recovery(plan) = self.action() {
             let checkpoint = plan.header.prepared.checkpoint;
             writeln!(
@@ -326,15 +343,23 @@ impl fmt::Display for Proposal {
                 writeln!(formatter, "UNPROVED TAIL: acknowledged entries beyond them may be lost")?;
             }
             writeln!(formatter, "carries the last {} blocks", self.carried_blocks().len())?;
-            for Range { start, end } in self.file.loss.iter().flat_map(|loss| &loss.blocks) {
-                writeln!(
-                    formatter,
-                    "LOST HISTORY: from block {} of epoch {} until before block {} of epoch {}",
-                    start.1, start.0, end.1, end.0
-                )?;
-            }
         }
-        for line in diff_configurations(self.committee().configuration(), &change.configuration) {
+        for range in self.file.loss.iter().flat_map(|loss| &loss.declaration.ranges) {
+            let (blocks, positions) = (range.get_blocks(), range.get_positions());
+            writeln!(
+                formatter,
+                "LOST HISTORY: {} entries from position {}, from block {} of epoch {} until before \
+                 block {} of epoch {}",
+                positions.end - positions.start,
+                positions.start,
+                blocks.start.1,
+                blocks.start.0,
+                blocks.end.1,
+                blocks.end.0
+            )?;
+        }
+        let current = self.committee().configuration();
+        for line in change.iter().flat_map(|it| diff_configurations(current, &it.configuration)) {
             writeln!(formatter, "{line}")?;
         }
         formatter.write_str(&self.describe_signatures())

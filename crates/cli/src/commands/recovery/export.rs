@@ -8,10 +8,12 @@ use std::sync::Arc;
 use anyhow::Context;
 use nuvale_api::epoch_file::{extend_from_file, get_epoch_file};
 use nuvale_api::files::{create_file, read_cluster_file, read_key_file};
-use nuvale_execution::{CommittedState, FullBlock, RECENT_BLOCK_COUNT};
-use nuvale_node::{get_received_epoch_file, get_restore_marker_file};
-use nuvale_recovery::{MissingHistory, Survivor, UnprovedLog, build_report, format_ranges};
-use nuvale_storage::{DeferrableParts, HistoryScan, Ledger, LogReader, Storage, StorageOptions};
+use nuvale_execution::{CommittedState, FullBlock, HistoryReport, RECENT_BLOCK_COUNT};
+use nuvale_node::{SignedLosses, get_received_epoch_file, get_restore_marker_file};
+use nuvale_recovery::{Survivor, UnprovedLog, build_report, format_ranges};
+use nuvale_storage::{
+    DeferrableParts, HistoryScan, Holding, Ledger, LogReader, Storage, StorageOptions,
+};
 use nuvale_types::{Committee, Epoch, EpochChain, EpochProof, Height, NodeId};
 
 use super::counter::load_counter;
@@ -48,9 +50,14 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
              minutes, unless you pass --skip-archive"
         ));
     }
-    let Storage { recovered, ledger, .. } =
-        open_log(location, Committee::from_genesis(genesis)?, *skip_archive)
-            .with_context(|| format!("cannot open the log of node {node_id}"))?;
+    let mut storage = open_log(location, Committee::from_genesis(genesis)?, *skip_archive)
+        .with_context(|| format!("cannot open the log of node {node_id}"))?;
+    let (cluster_file, data_directory) =
+        (directory.get_cluster_file(), location.get_data_directory()?);
+    let losses =
+        SignedLosses::load_files(&cluster_file, &data_directory, &storage.ledger.get_epochs());
+    storage.apply_lost_ranges(&losses.get_ranges());
+    let Storage { recovered, ledger, .. } = storage;
     let (counter, attachments) =
         load_counter(location, enclave_socket.as_deref(), recovered.state.epochs())?;
     let counter = find_lost_writes(location)?.map_or(counter, Err);
@@ -59,6 +66,7 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
         .or_usage_error()?;
     let committed_blocks = read_last_committed_blocks(&ledger, &recovered.state);
     let committed_count = committed_blocks.len();
+    let missing_history = scan_history(&ledger, &recovered.state, node_id, !skip_archive);
     let (report, cause) = build_report(Survivor {
         node_id,
         host_key: host_key.public_key(),
@@ -66,7 +74,7 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
         counter,
         attachments,
         committed_blocks,
-        missing_history: scan_history(&ledger, node_id, !skip_archive),
+        missing_history,
         later_proofs,
     });
     // Only its owner can read the file, because it has payloads.
@@ -104,18 +112,29 @@ fn read_later_proofs(
 }
 
 /// Also warns of missing positions.
-fn scan_history(ledger: &Ledger, node_id: NodeId, reads_archive: bool) -> MissingHistory {
+fn scan_history(
+    ledger: &Ledger,
+    state: &CommittedState,
+    node_id: NodeId,
+    reads_archive: bool,
+) -> HistoryReport {
     let progress = start_progress_counter("bytes of history read");
     let record_progress = &|byte_count| progress.inc(byte_count as u64);
-    let missing = ledger.find_missing_history(HistoryScan { reads_archive, record_progress });
+    let holdings = ledger.scan_holdings(HistoryScan { reads_archive, record_progress });
     progress.finish_and_clear();
-    if !missing.positions.is_empty() {
+    let [local_count, archived_count] =
+        [Holding::Local, Holding::Archived].map(|holding| holdings.count_entries(holding));
+    print_progress(format_args!(
+        "node {node_id} holds {local_count} entries on its disk, and {archived_count} in its archive"
+    ));
+    let positions = holdings.list_unreadable_positions();
+    if !positions.is_empty() {
         print_progress(format_args!(
             "warning: node {node_id} lacks history, so another survivor must have positions {}",
-            format_ranges(&missing.positions)
+            format_ranges(&positions)
         ));
     }
-    MissingHistory { positions: missing.positions, blocks: missing.blocks }
+    ledger.build_history_report(&holdings, state)
 }
 
 /// R2, R5: a restored or damaged log may lack blocks that the node has voted for, whatever its counter says.

@@ -6,19 +6,24 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
-use nuvale_api::epoch_file::{
-    get_accepted_loss_file, get_epoch_file, get_planned_snapshot_file, get_recovery_block_file,
-};
+use nuvale_api::epoch_file::{get_epoch_file, get_planned_snapshot_file, get_recovery_block_file};
 use nuvale_api::files::{ClusterDirectory, replace_file_with_mode, replace_public_json_file};
 use nuvale_execution::FullBlock;
+use nuvale_node::get_installed_loss_file;
 use nuvale_types::encoding::encode;
 use nuvale_types::{Configuration, Epoch};
 
-use crate::commands::configuration::{Action, ProposalOptions};
+use crate::commands::configuration::{Action, Proposal, ProposalOptions};
 use crate::output::{print_line, print_progress};
 
 pub fn install_plan(options: &ProposalOptions) -> anyhow::Result<()> {
     let (proposal, known_epochs) = options.load()?;
+    if let Action::Loss(_) = proposal.action() {
+        install_loss(&proposal, &options.cluster.get_cluster_file())?;
+        return print_line(
+            "saved the loss: the nodes of this machine read it, and send it to the others",
+        );
+    }
     let Action::Recovery(plan) = proposal.action() else {
         bail!("the proposal is an ordinary change, which `nuvale configuration submit` applies");
     };
@@ -30,9 +35,7 @@ pub fn install_plan(options: &ProposalOptions) -> anyhow::Result<()> {
         epochs.extend(proof.clone())?;
     }
     let cluster_file = options.cluster.get_cluster_file();
-    if let Some(loss) = proposal.find_signed_loss()? {
-        replace_public_json_file(&get_accepted_loss_file(&cluster_file, plan.header.epoch), loss)?;
-    }
+    install_loss(&proposal, &cluster_file)?;
     if !proposal.carried_blocks().is_empty() {
         let next = &plan.record.change;
         save_blocks(
@@ -56,6 +59,13 @@ pub fn install_plan(options: &ProposalOptions) -> anyhow::Result<()> {
     print_progress(format_args!("saved the plan's proof in {}", epoch_file.display()));
     let (epoch, size) = (plan.record.change.epoch, plan.header.checkpoint.size);
     print_line(format_args!("epoch {epoch} starts at position {size}, once the nodes are started"))
+}
+
+fn install_loss(proposal: &Proposal, cluster_file: &Path) -> anyhow::Result<()> {
+    let Some(loss) = proposal.find_signed_loss()? else { return Ok(()) };
+    let path = get_installed_loss_file(cluster_file, loss.declaration.compute_digest());
+    replace_file_with_mode(&path, 0o644, &encode(loss))
+        .with_context(|| format!("cannot save the signed loss in {path:?}"))
 }
 
 /// The blocks have payloads, so only the user who owns this machine's host key may read the file.

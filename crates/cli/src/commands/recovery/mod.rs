@@ -1,11 +1,13 @@
 //! `nuvale recovery`: ends an epoch that has lost its quorum of nodes for good (C5, C6).
 
 mod counter;
+mod declare_loss;
 mod export;
 mod install;
 mod plan;
 mod receipts;
 
+use self::declare_loss::{DeclareLossArguments, write_declaration};
 use self::export::{ExportArguments, export_report};
 use self::install::install_plan;
 use self::plan::{PlanArguments, write_plan};
@@ -32,7 +34,9 @@ enum Command {
     Export(ExportArguments),
     /// Rebuild the chain from the reports, and write a proposal that ends the epoch with it
     Plan(PlanArguments),
-    /// Save a plan that a quorum has signed beside cluster.toml, where nodes find it at their start
+    /// Write a proposal that accepts the loss of the blocks that no node holds, and starts no epoch
+    DeclareLoss(DeclareLossArguments),
+    /// Save a plan or a loss that a quorum has signed beside cluster.toml, where nodes find it
     Install(ProposalOptions),
 }
 
@@ -40,6 +44,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.command {
         Command::Export(arguments) => export_report(&arguments),
         Command::Plan(arguments) => write_plan(&arguments),
+        Command::DeclareLoss(arguments) => write_declaration(&arguments),
         Command::Install(options) => install_plan(&options),
     }
 }

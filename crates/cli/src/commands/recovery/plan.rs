@@ -8,7 +8,7 @@ use nuvale_recovery::{
     EditError, Named, NextStep, Plan, PlanOptions, Refusal, SurvivorReport, extend_epochs,
     plan_recovery,
 };
-use nuvale_types::{Committee, Epoch};
+use nuvale_types::{Committee, Epoch, EpochChain};
 
 use super::receipts::read_highest_certificates;
 use crate::commands::configuration::{Action, Edits, Proposal};
@@ -49,13 +49,7 @@ struct ClassifiedError(anyhow::Error);
 
 pub fn write_plan(arguments: &PlanArguments) -> anyhow::Result<()> {
     let mut known_epochs = arguments.cluster.load_epochs()?;
-    let genesis = known_epochs.get_committee(Epoch(0))?;
-    let reports = arguments.reports.iter().map(|path| {
-        let report = read_report(path, genesis);
-        let value = report.with_context(|| format!("cannot load the report {path:?}"));
-        Ok(Named { name: path.display().to_string(), value: value.or_usage_error()? })
-    });
-    let reports = reports.collect::<anyhow::Result<Vec<_>>>()?;
+    let reports = read_reports(&arguments.reports, &known_epochs)?;
     // A receipt may lack its epoch proofs.
     extend_epochs(&mut known_epochs, &reports)?;
     let mut receipts = Vec::new();
@@ -78,9 +72,22 @@ pub fn write_plan(arguments: &PlanArguments) -> anyhow::Result<()> {
     let action = Action::Recovery(Box::new(plan.recovery));
     let proposal = Proposal::new(plan.chain.epochs(), action, plan.carried.blocks)?
         .with_snapshot(plan.snapshot_id.digest)
-        .with_lost_blocks(plan.lost_blocks);
+        .with_loss(plan.loss);
     proposal.create(&arguments.output)?;
     print_line(proposal)
+}
+
+pub(super) fn read_reports(
+    paths: &[PathBuf],
+    epochs: &EpochChain,
+) -> anyhow::Result<Vec<Named<SurvivorReport>>> {
+    let genesis = epochs.get_committee(Epoch(0))?;
+    let reports = paths.iter().map(|path| {
+        let report = read_report(path, genesis);
+        let value = report.with_context(|| format!("cannot load the report {path:?}"));
+        Ok(Named { name: path.display().to_string(), value: value.or_usage_error()? })
+    });
+    reports.collect()
 }
 
 fn read_report(path: &Path, genesis: &Committee) -> anyhow::Result<SurvivorReport> {

@@ -4,15 +4,18 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::Duration;
 
 use nuvale_client::NodeStatus;
-use nuvale_storage::{LogItem, LogReader, RecordKind, StorageOptions};
+use nuvale_storage::{LogItem, LogReader, RecordKind};
 use nuvale_testkit::local_cluster::StatePart;
-use nuvale_types::{Committee, NodeId};
+use nuvale_types::NodeId;
 
 use super::disaster::{format_export, install_plan};
-use super::lost_history::{assert_selection_by_time, wait_for_complete_copies, wait_for_status};
-use crate::support::{TestCluster, decode_payload, wait_until};
+use super::lost_history::{
+    assert_selection_by_time, wait_for_complete_copies, wait_for_status, write_index_snapshot,
+};
+use crate::support::{TIMEOUT, TestCluster, decode_payload, wait_until};
 
 const DAMAGED_PAYLOAD: &str = "damaged on both survivors";
 
@@ -50,10 +53,7 @@ async fn recover_with_damage(cluster: &mut TestCluster, select_damage: impl Fn(&
     cluster.stop_nodes(&[0, 1, 2, 3].map(NodeId)).await.unwrap();
     for node_id in survivor_ids {
         let data_directory = cluster.get_state_path(node_id, StatePart::Data);
-        // With a snapshot, a start does not replay the damaged block.
-        let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();
-        let options = StorageOptions { snapshot_interval_bytes: 0, ..Default::default() };
-        drop(nuvale_storage::open(&data_directory, genesis, options, drop).unwrap());
+        write_index_snapshot(cluster, node_id);
         let Damage { permanent, temporary } = select_damage(&data_directory);
         let segment_file = data_directory.join("log/0000000000.segment");
         let bytes = fs::read(&segment_file).unwrap();
@@ -84,7 +84,7 @@ async fn start_with_entries(payloads: &[&str]) -> TestCluster {
 }
 
 /// Position 0 is lost, and the entry of member 2 follows `append_count + 2` others.
-pub async fn recover_with_damaged_block(append_count: u64, changes_epoch: bool) -> TestCluster {
+async fn recover_with_damaged_block(append_count: u64, changes_epoch: bool) -> TestCluster {
     let mut cluster = TestCluster::start(4).await;
     cluster.append_lines(0, DAMAGED_PAYLOAD).await;
     cluster.append_lines(1, "the only entry of its stream").await;
@@ -100,7 +100,7 @@ pub async fn recover_with_damaged_block(append_count: u64, changes_epoch: bool) 
 }
 
 /// Returns the number of entries that nodes 4 and 5 lack, once both are ready.
-pub async fn wait_for_lost_entry_count(cluster: &TestCluster) -> u64 {
+async fn wait_for_lost_entry_count(cluster: &TestCluster) -> u64 {
     let mut max_count = 0;
     for node_id in [4, 5].map(NodeId) {
         let is_ready = |it: &NodeStatus| it.cause.is_none() && it.missing_entry_count.is_none();
@@ -164,7 +164,7 @@ async fn the_history_after_a_loss_is_copied_if_the_last_lost_block_is_readable()
 }
 
 /// Positions 1 and 3 are lost, with every certificate of the intact positions 0 and 2.
-pub async fn recover_with_lost_certificates() -> TestCluster {
+async fn recover_with_lost_certificates() -> TestCluster {
     let pairs = [["first uncertified", "first lost"], ["second uncertified", "second lost"]];
     let mut cluster = start_with_entries(pairs.as_flattened()).await;
     recover_with_damage(&mut cluster, |data_directory| {
@@ -177,7 +177,41 @@ pub async fn recover_with_lost_certificates() -> TestCluster {
 }
 
 #[tokio::test]
-async fn new_nodes_become_ready_although_the_certificates_before_a_loss_are_lost() {
-    let cluster = recover_with_lost_certificates().await;
-    assert!(wait_for_lost_entry_count(&cluster).await <= 4);
+async fn intact_blocks_whose_certificates_are_lost_are_copied_and_outlast_the_survivors() {
+    let mut cluster = recover_with_lost_certificates().await;
+    assert_eq!(wait_for_lost_entry_count(&cluster).await, 2);
+    wait_for_status(&cluster, NodeId(0), |it| it.cause.is_none() && it.lost_entry_count == 2).await;
+    let gaps = "lacks positions 1..2, 3..4, and its other entries below 20";
+    for source in ["--data-dir nodes/0/data", "--data-dir nodes/4/data", "--node 4 --timeout 2s"] {
+        cluster.invoke_as_auditor(&format!("audit {source}")).expect_error(3, gaps).await;
+    }
+    for node_id in [0, 1].map(NodeId) {
+        cluster.stop_nodes(&[node_id]).await.unwrap();
+        cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
+        cluster.start_and_wait().await;
+    }
+    cluster.stop_nodes(&[4, 5].map(NodeId)).await.unwrap();
+    cluster.start_and_wait().await;
+    cluster.wait_until_ready(Duration::from_secs(45)).await.unwrap();
+    for node_id in [0, 1, 4, 5] {
+        for (position, payload) in [(0, "first uncertified"), (2, "second uncertified")] {
+            let read = format!("read --from {position} --count 1 --node {node_id} --timeout 60s");
+            let leaves = cluster.invoke_as_auditor(&read).read_json().await;
+            assert_eq!(decode_payload(&leaves[0]), payload.as_bytes());
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_survivor_verifies_its_copy_after_the_loss_of_its_damaged_block_is_accepted() {
+    let mut cluster = recover_with_damaged_block(1, true).await;
+    wait_for_lost_entry_count(&cluster).await;
+    for _ in 0..2 {
+        cluster.wait_until_ready(TIMEOUT).await.unwrap();
+        let status = cluster.invoke_as_operator("status --verify --json --node 0 --timeout 5s");
+        assert_eq!(status.run().await.parse_lines()[0]["nodes"][0]["is_copy_verified"], true);
+        assert_eq!(wait_for_status(&cluster, NodeId(0), |_| true).await.lost_entry_count, 1);
+        cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+        cluster.start_and_wait().await;
+    }
 }

@@ -4,8 +4,9 @@ use std::fs;
 use std::time::Duration;
 
 use nuvale_client::NodeStatus;
+use nuvale_storage::StorageOptions;
 use nuvale_testkit::local_cluster::{StateBackup, StatePart};
-use nuvale_types::NodeId;
+use nuvale_types::{Committee, NodeId};
 
 use super::disaster::{format_export, install_plan};
 use crate::support::{TIMEOUT, TestCluster, decode_payload, get_numbers, wait_until};
@@ -25,15 +26,35 @@ async fn lose_history(mut cluster: TestCluster) -> TestCluster {
 }
 
 /// Simulates a recovery of release 0.4.0, whose plan has no signed loss, by deleting the installed one.
-pub async fn recover_without_signed_loss() -> TestCluster {
+async fn recover_without_signed_loss() -> TestCluster {
     let mut cluster = TestCluster::start(4).await;
     install_plan_with_lost_history(&mut cluster).await;
-    fs::remove_file(cluster.resolve_path("cluster.recovery-0.loss.json")).unwrap();
+    remove_installed_loss(&cluster);
     cluster.start_and_wait().await;
-    for node_id in [4, 5].map(NodeId) {
-        wait_for_kept_entry(&cluster, node_id).await;
-    }
     cluster
+}
+
+fn remove_installed_loss(cluster: &TestCluster) {
+    let mut paths = fs::read_dir(cluster.resolve_path(".")).unwrap().map(|it| it.unwrap().path());
+    fs::remove_file(paths.find(|it| it.extension().is_some_and(|it| it == "loss")).unwrap())
+        .unwrap();
+}
+
+/// Exports `node_ids` in turn, and installs the loss of the blocks that none of them has.
+pub async fn declare_loss(cluster: &mut TestCluster, node_ids: &[u16]) {
+    let mut command = "recovery declare-loss --output loss.json".to_owned();
+    for node_id in node_ids.iter().copied().map(NodeId) {
+        cluster.stop_nodes(&[node_id]).await.unwrap();
+        fs::remove_file(cluster.resolve_path(&format!("{node_id}.report"))).ok();
+        cluster.run_as_operator(&format_export(node_id)).await;
+        cluster.start_and_wait().await;
+        command += &format!(" {node_id}.report");
+    }
+    cluster.run_as_operator(&command).await;
+    let install = cluster.invoke_as_operator("recovery install loss.json");
+    install.expect_error(1, "signed by 0 of the").await;
+    cluster.sign_with_quorum("loss.json").await;
+    cluster.run_as_operator("recovery install loss.json").await;
 }
 
 async fn install_plan_with_lost_history(cluster: &mut TestCluster) {
@@ -86,11 +107,12 @@ async fn the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes() {
     );
     wait_for_shared_completeness(&cluster).await;
     cluster.run_as_operator("status --verify").await;
-    cluster.invoke_as_auditor("audit --timeout 1s").run().await.expect_exit_code(3);
+    let gap = "lacks positions 0..1500, and its other entries below 150";
+    cluster.invoke_as_auditor("audit --timeout 1s").expect_error(3, gap).await;
     assert_selection_by_time(&cluster).await;
 
     // Only the new nodes have the entry and the signed loss from here on.
-    fs::remove_file(cluster.resolve_path("cluster.recovery-0.loss.json")).unwrap();
+    remove_installed_loss(&cluster);
     for node_id in [0, 1].map(NodeId) {
         cluster.kill_nodes(&[node_id]).unwrap();
         cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
@@ -159,6 +181,25 @@ async fn a_second_recovery_signs_the_loss_of_a_plan_without_a_signed_loss() {
     }
 }
 
+#[tokio::test]
+async fn a_declaration_signs_the_loss_of_a_plan_without_a_signed_loss_and_starts_no_epoch() {
+    let mut cluster = recover_without_signed_loss().await;
+    cluster.append_lines(1, "after the recovery").await;
+    cluster.invoke_as_operator("status --verify --timeout 2s").run().await.expect_exit_code(1);
+    let too_few = "recovery declare-loss --output refused.json 0.report 1.report";
+    cluster.invoke_as_operator(too_few).expect_error(1, "at least 3 voting nodes").await;
+    declare_loss(&mut cluster, &[0, 1, 4, 5]).await;
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    wait_for_shared_completeness(&cluster).await;
+    cluster.run_as_operator("status --verify").await;
+    for node_id in [0, 1, 4, 5].map(NodeId) {
+        wait_for_kept_entry(&cluster, node_id).await;
+        let status = wait_for_status(&cluster, node_id, |_| true).await;
+        assert_eq!((status.epoch.0, status.lost_entry_count), (1, LOST_ENTRY_COUNT as u64));
+    }
+}
+
 /// `holder_id` gets the log of lost node 2.
 pub async fn restore_lost_log(cluster: &mut TestCluster, holder_id: NodeId) {
     cluster.stop_nodes(&[holder_id]).await.unwrap();
@@ -197,29 +238,30 @@ pub async fn start_lost_block_transfer(bytes_per_second: u64) -> TestCluster {
     restore_lost_log(&mut cluster, NodeId(4)).await;
     let read = format!("read --from {} --count 1 --node 4 --timeout 60s", LOST_ENTRY_COUNT - 1);
     cluster.invoke_as_auditor(&read).run().await.expect_exit_code(0);
-
-    wait_until("only the restored node has a complete copy", async || {
-        let status = cluster.invoke_as_operator("status --json").run().await.parse_lines();
-        let nodes = status[0]["nodes"].as_array().unwrap().iter();
-        nodes.filter(|node| node["missing_entry_count"].as_u64() > Some(0)).count() == 3
-    })
-    .await;
     cluster
 }
 
 /// The others fetch only a first page of the restored log.
 #[tokio::test]
-async fn copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks() {
-    let mut cluster = start_lost_block_transfer(1000).await;
+async fn no_other_copy_counts_while_a_restored_backup_has_its_lost_blocks() {
+    let cluster = start_lost_block_transfer(1000).await;
     assert_selection_by_time(&cluster).await;
-    cluster.invoke_as_operator("status --verify").expect_error(1, "erase no disk").await;
-
-    cluster.kill_nodes(&[NodeId(4)]).unwrap();
-    // Twice the time after which a transfer counts as stalled.
-    tokio::time::sleep(Duration::from_secs(10)).await;
-    for node_id in [0, 1].map(NodeId) {
-        assert_eq!(cluster.read_metric(node_id, "nuvale_history_complete").await, 0.0);
+    for node_id in [0, 1, 5] {
+        let status = cluster.invoke_as_operator(&format!("status --verify --node {node_id}"));
+        status.expect_error(1, "lacks lost entries that another node has").await;
     }
+    cluster.invoke_as_operator("status --verify").run().await.expect_exit_code(1);
+}
+
+#[tokio::test]
+async fn running_nodes_copy_the_lost_blocks_of_a_restored_log() {
+    let cluster = start_lost_block_transfer(100_000_000).await;
+    for node_id in [0, 1, 5].map(NodeId) {
+        let has_all = |it: &NodeStatus| it.history_gaps.as_ref().is_some_and(Vec::is_empty);
+        wait_for_status(&cluster, node_id, has_all).await;
+    }
+    cluster.run_as_operator("status --verify").await;
+    cluster.invoke_as_auditor("audit --node 5").run().await.expect_exit_code(0);
 }
 
 /// Appends 300 entries. Node 2 then joins with an empty disk, and fetches no history.
@@ -256,8 +298,8 @@ async fn running_nodes_copy_the_later_lost_blocks_of_a_restored_log() {
     let mut cluster = lose_history(cluster).await;
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
     restore_lost_log(&mut cluster, NodeId(4)).await;
+    declare_loss(&mut cluster, &[0, 1, 4, 5]).await;
     for node_id in [0, 1, 5] {
-        cluster.wait_for_log(NodeId(node_id), "the copy is incomplete until it has them").await;
         let read = format!("read --from 1799 --count 1 --node {node_id} --timeout 60s");
         cluster.invoke_as_auditor(&read).run().await.expect_exit_code(0);
     }
@@ -266,43 +308,41 @@ async fn running_nodes_copy_the_later_lost_blocks_of_a_restored_log() {
     cluster.run_as_operator("status --verify").await;
 }
 
-/// The verification of the restored log stalls at its damaged block.
 #[tokio::test]
-async fn a_copy_gets_the_intact_blocks_of_a_damaged_backup_and_then_stays_complete() {
+async fn a_copy_gets_the_intact_blocks_of_a_damaged_backup() {
     let mut cluster = TestCluster::start(4).await;
     join_after_appends(&mut cluster).await;
+    // With these and a snapshot, a start does not replay the damaged block.
+    for payload in ["damaged in the backup"].iter().chain(&["intact"; 200]) {
+        cluster.append_lines(0, payload).await;
+    }
     let mut cluster = lose_history(cluster).await;
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
-    let restart_node = async |cluster: &mut TestCluster, node_id, settings: &str| {
-        cluster.stop_nodes(&[node_id]).await.unwrap();
-        fs::write(cluster.get_directory().get_settings_file(node_id), settings).unwrap();
-        fs::write(cluster.get_log_file(node_id), "").unwrap();
-        cluster.start_and_wait().await;
-    };
-    for node_id in [0, 1, 5].map(NodeId) {
-        restart_node(&mut cluster, node_id, "[join]\nhistory_bytes_per_second = 1000").await;
-    }
     restore_lost_log(&mut cluster, NodeId(4)).await;
+    cluster.stop_nodes(&[NodeId(4)]).await.unwrap();
+    write_index_snapshot(&cluster, NodeId(4));
     let segment_path = cluster.resolve_path("nodes/4/data/log/joined-0000000000.segment");
-    let offset = memchr::memmem::rfind(&fs::read(&segment_path).unwrap(), &[b'x'; 100]).unwrap();
-    let segment_file = fs::File::options().write(true).open(segment_path).unwrap();
-    std::os::unix::fs::FileExt::write_all_at(&segment_file, b"altered", offset as u64 - 7_000_000)
-        .unwrap();
-    let node_id = NodeId(0);
-    restart_node(&mut cluster, node_id, "").await;
-    let read = "read --from 1799 --count 1 --node 0 --timeout 80s";
+    let mut bytes = fs::read(&segment_path).unwrap();
+    for offset in Vec::from_iter(memchr::memmem::find_iter(&bytes, "damaged in the backup")) {
+        bytes[offset..offset + 7].copy_from_slice(b"altered");
+    }
+    fs::write(segment_path, bytes).unwrap();
+    cluster.start_and_wait().await;
+    declare_loss(&mut cluster, &[0, 1, 4, 5]).await;
+    for node_id in [0, 4].map(NodeId) {
+        wait_for_status(&cluster, node_id, |status| status.lost_entry_count == 301).await;
+    }
+    let read = "read --from 2000 --count 1 --node 0 --timeout 60s";
     cluster.invoke_as_auditor(read).run().await.expect_exit_code(0);
-    wait_until("the copy stays complete over two probes of its gaps", async || {
-        let count_changes = || {
-            let log = fs::read_to_string(cluster.get_log_file(node_id)).unwrap();
-            log.matches("the copy ").count()
-        };
-        wait_for_complete_copies(&cluster, &[0]).await;
-        let change_count = count_changes();
-        tokio::time::sleep(Duration::from_secs(12)).await;
-        count_changes() == change_count
-    })
-    .await;
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+}
+
+/// Of the stopped node `node_id`, so that its next start replays only the last blocks.
+pub fn write_index_snapshot(cluster: &TestCluster, node_id: NodeId) {
+    let data_directory = cluster.get_state_path(node_id, StatePart::Data);
+    let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();
+    let options = StorageOptions { snapshot_interval_bytes: 0, ..Default::default() };
+    drop(nuvale_storage::open(&data_directory, genesis, options, drop).unwrap());
 }
 
 /// Lost node 2 gets a log that has positions 300 to 599, and neither end of the loss.
@@ -315,49 +355,24 @@ pub async fn install_later_lost_blocks() -> TestCluster {
     cluster
 }
 
-/// Node 4 gets that log, which the others are too slow to copy. Node 6 is a standby.
+/// Node 4 gets that log, which the others cannot copy before a declaration. Node 6 is a standby.
 pub async fn restore_later_lost_blocks() -> TestCluster {
     let mut cluster = install_later_lost_blocks().await;
     cluster.start_standby_nodes(&[6]).await;
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5, 6]).await;
-    restart_with_history_rate(&mut cluster, &[0, 1, 5, 6], 1).await;
     restore_lost_log(&mut cluster, NodeId(4)).await;
     wait_for_complete_copies(&cluster, &[4]).await;
-    cluster.wait_for_log(NodeId(4), "positions=0..300").await;
-    restart_with_failing_verifications(&mut cluster, &[0, 1, 5, 6]).await;
+    wait_for_status(&cluster, NodeId(4), |status| status.lost_entry_count == 2100 - 300).await;
     cluster
 }
 
-/// Gives `node_ids` a rate at which one restored entry outlasts a verification. Returns once each repeats
-/// its verification, and its copy stays complete.
-async fn restart_with_failing_verifications(cluster: &mut TestCluster, node_ids: &[u16]) {
-    restart_with_history_rate(cluster, node_ids, 1000).await;
-    let is_repeat_complete = |node_id: &u16| {
-        let log = fs::read_to_string(cluster.get_log_file(NodeId(*node_id))).unwrap();
-        let run_lines = log.rsplit_once(" starting node_id").unwrap().1;
-        let later_lines = run_lines.rsplit_once("the copy is incomplete until it has them");
-        later_lines.is_some_and(|(_, lines)| lines.contains("verifying a peer's snapshot"))
-    };
-    wait_until("a repeat of the verification leaves each copy complete", async || {
-        let was_complete = node_ids.iter().all(is_repeat_complete);
-        // Each repeat receives its first commits meanwhile.
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        was_complete && node_ids.iter().all(is_repeat_complete)
-    })
-    .await;
-    wait_for_complete_copies(cluster, node_ids).await;
-}
-
-/// Only the status of node 4 would show that it has lost blocks. The deleted files simulate peers to which
-/// it has sent none.
+/// Only the status of node 4 would show that it has lost blocks.
 #[tokio::test]
 async fn the_holder_of_later_lost_blocks_is_not_removed_while_it_is_down() {
     let mut cluster = restore_later_lost_blocks().await;
     cluster.prepare_change("--replace 4=6").await;
     cluster.kill_all_nodes();
     for node_id in [0, 1, 5, 6].map(NodeId) {
-        let data_directory = cluster.get_state_path(node_id, StatePart::Data);
-        fs::remove_file(data_directory.join("lost-block-sources.json")).unwrap();
         cluster.start_node(node_id).unwrap();
     }
     wait_for_complete_copies(&cluster, &[0, 1, 5, 6]).await;
@@ -386,16 +401,11 @@ async fn a_copy_that_lacks_as_many_other_entries_does_not_replace_the_holder() {
     let mut cluster = lose_history(cluster).await;
     cluster.start_standby_nodes(&[6]).await;
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5, 6]).await;
-    restart_with_history_rate(&mut cluster, &[0, 1, 5, 6], 1).await;
     for (backup, holder_id) in [(first_backup, 4), (second_backup, 5)] {
         cluster.roll_back_state(&backup).unwrap();
-        // This rate suffices only for the short history after the loss.
-        write_history_rate(&cluster, NodeId(holder_id), 10_000);
         restore_lost_log(&mut cluster, NodeId(holder_id)).await;
         wait_for_complete_copies(&cluster, &[holder_id]).await;
-        restart_with_history_rate(&mut cluster, &[holder_id], 1).await;
     }
-    restart_with_failing_verifications(&mut cluster, &[5]).await;
     let status = cluster.invoke_as_operator("status --verify --node 5 --timeout 60s");
     status.expect_error(1, "node 5 lacks lost entries that another node has").await;
     cluster.prepare_change("--replace 4=6").await;
@@ -455,7 +465,8 @@ async fn a_copy_stays_complete_after_a_partial_backup_while_a_node_is_down() {
 
     cluster.start_standby_nodes(&[6]).await;
     wait_for_complete_copies(&cluster, &[0, 1, 4, 6]).await;
-    cluster.wait_for_log(NodeId(6), "positions=300..1800").await;
+    let has_backup = |it: &NodeStatus| it.lost_entry_count == LOST_ENTRY_COUNT as u64;
+    wait_for_status(&cluster, NodeId(6), has_backup).await;
 }
 
 pub async fn wait_for_complete_copies(cluster: &TestCluster, node_ids: &[u16]) {
@@ -507,7 +518,7 @@ pub async fn assert_selection_by_time(cluster: &TestCluster) {
 }
 
 /// Every disk is wiped before any node has fetched the history, which the runbooks forbid.
-pub async fn restore_backup_without_empty_blocks() -> TestCluster {
+async fn restore_backup_without_empty_blocks() -> TestCluster {
     let mut cluster = TestCluster::start(4).await;
     let restart_node = async |cluster: &mut TestCluster, node_id, rate: u64| {
         let settings = format!("[join]\nmin_lag_entries = 1\nhistory_bytes_per_second = {rate}");
@@ -540,6 +551,7 @@ pub async fn restore_backup_without_empty_blocks() -> TestCluster {
         cluster.kill_nodes(&[node_id]).unwrap();
         restart_node(&mut cluster, node_id, 100_000_000).await;
     }
+    declare_loss(&mut cluster, &[0, 1, 2, 3]).await;
     wait_for_complete_copies(&cluster, &[0, 1, 2, 3]).await;
     cluster
 }
@@ -559,6 +571,7 @@ async fn a_backup_that_lacks_only_empty_blocks_completes_the_history() {
         let report = cluster.invoke_offline_audit(node_id).read_json().await;
         assert!(report[0]["entry_count"].as_u64() > Some(1200), "{report:?}");
     }
+    cluster.invoke_as_auditor("audit --timeout 2s").run().await.expect_exit_code(0);
 }
 
 /// Node 0 has a snapshot after a gap, and node 1 has every block.
@@ -580,5 +593,9 @@ async fn a_slow_transfer_after_a_recovery_adds_no_part() {
     install_plan(&cluster, &["0.report".into(), "1.report".into()], &edits).await;
     fs::write(cluster.get_directory().get_settings_file(NodeId(4)), settings).unwrap();
     cluster.start_and_wait().await;
-    cluster.wait_for_log(NodeId(4), "no block is known to be lost").await;
+    cluster.wait_for_log(NodeId(4), "stalled outside the signed losses").await;
+    let names = fs::read_dir(cluster.resolve_path("nodes/4/data"))
+        .unwrap()
+        .map(|it| it.unwrap().file_name());
+    assert_eq!(names.filter(|name| name.to_string_lossy().starts_with("join")).count(), 1);
 }

@@ -9,7 +9,7 @@ use super::*;
 /// Opens the directory without the archive's options, as an export does.
 fn list_missing_positions(tiers: &Tiers, reads_archive: bool) -> Vec<Range<u64>> {
     let scan = HistoryScan { reads_archive, ..HistoryScan::default() };
-    tiers.open(build_options()).storage.ledger.find_missing_history(scan).positions
+    tiers.open(build_options()).storage.ledger.scan_holdings(scan).list_unreadable_positions()
 }
 
 #[test]

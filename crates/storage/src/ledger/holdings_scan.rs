@@ -3,18 +3,19 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use nuvale_execution::{BlockKey, get_next_key};
 use nuvale_types::{Epoch, Height};
 
 use super::archiver::verify_archived_file;
 use super::block_search::search_range;
 use super::pacer::{Interruption, StopSignal};
-use super::{Ledger, LedgerReader};
+use super::{Holding, HoldingRange, Holdings, Ledger, LedgerReader};
 use crate::archive::Archive;
 use crate::file_id::FileId;
 use crate::index::{SubmissionRow, TableId};
 use crate::{LogItem, LogOffset, StorageError};
 
-/// The parameters of [`Ledger::find_missing_history`].
+/// The parameters of [`Ledger::scan_holdings`].
 #[derive(Clone, Copy)]
 pub struct HistoryScan<'scan> {
     /// If false, the segments that only the archive has count as missing.
@@ -29,60 +30,60 @@ impl Default for HistoryScan<'_> {
     }
 }
 
-/// What a node has yet to fetch, or cannot read intact from either tier. The ranges may overlap.
-#[derive(Clone, Debug, Default)]
-pub struct MissingHistory {
-    pub positions: Vec<Range<u64>>,
-    /// A block without entries has no position, and catch-up and audits still need it.
-    pub blocks: Vec<Range<(Epoch, Height)>>,
-}
-
 impl Ledger {
-    /// Reads every segment.
-    pub fn find_missing_history(&self, mut scan: HistoryScan<'_>) -> MissingHistory {
-        let mut missing = MissingHistory::default();
+    /// Reads every segment, and describes every committed block.
+    pub fn scan_holdings(&self, mut scan: HistoryScan<'_>) -> Holdings {
+        let mut ranges = Vec::new();
         for store in self.iter_stores() {
-            if let Some(history) = &store.history {
-                let index = history.ledger.index.read();
-                missing.positions.push(index.size()..history.get_size());
-                let ends = [index.get_epoch_and_height(), history.state().get_epoch_and_height()];
-                missing.blocks.push(get_next_block(ends[0])..get_next_block(ends[1]));
-            }
-            let unreadable = store.list_unreadable_ranges(&mut scan);
+            ranges.extend(store.history.as_ref().map(|history| history.get_gap()));
+            let scanned = store.scan_segments(&mut scan);
             let reader =
                 LedgerReader { may_read_archive: scan.reads_archive, ..store.get_reader() };
-            for offsets in unreadable {
-                missing.positions.push(reader.find_positions_within(offsets.clone()));
-                missing.blocks.push(reader.find_blocks_within(offsets));
-            }
+            ranges.extend(scanned.into_iter().map(|(offsets, holding)| HoldingRange {
+                blocks: reader.find_blocks_within(offsets.clone()),
+                positions: reader.find_positions_within(offsets),
+                holding,
+            }));
+            ranges.extend(store.padded_blocks.lock().ranges.clone());
         }
-        missing.positions.retain(|range| !range.is_empty());
-        missing.blocks.retain(|range| !range.is_empty());
-        missing
+        Holdings::new(ranges, &self.get_lost_ranges())
     }
 
-    /// Of this store's segments.
-    fn list_unreadable_ranges(&self, scan: &mut HistoryScan<'_>) -> Vec<Range<LogOffset>> {
-        let mut unreadable: Vec<Range<LogOffset>> = Vec::new();
+    /// Of the blocks in `rows`.
+    pub(super) fn get_block_keys(&self, rows: Range<u64>) -> Range<BlockKey> {
+        if rows.is_empty() {
+            return (Epoch(0), Height(0))..(Epoch(0), Height(0));
+        }
+        let index = self.index.read();
+        index.get_block_height(rows.start)..get_next_key(index.get_block_height(rows.end - 1))
+    }
+
+    /// Divides this store's log into the longest ranges of one holding.
+    fn scan_segments(&self, scan: &mut HistoryScan<'_>) -> Vec<(Range<LogOffset>, Holding)> {
+        let mut ranges: Vec<(Range<LogOffset>, Holding)> = Vec::new();
         for index in 0..=self.get_checkable_end().segment {
-            for offsets in self.list_unreadable_offsets(index, scan) {
-                match unreadable.last_mut() {
-                    Some(last) if last.end == offsets.start => last.end = offsets.end,
-                    _ => unreadable.push(offsets),
+            let parts = self.scan_segment_tiers(index, scan).into_iter();
+            for (offsets, holding) in parts.filter(|(offsets, _)| !offsets.is_empty()) {
+                match ranges.last_mut() {
+                    Some((last, last_holding)) if *last_holding == holding => {
+                        last.end = offsets.end
+                    }
+                    _ => ranges.push((offsets, holding)),
                 }
             }
         }
-        unreadable
+        ranges
     }
 
     /// Clears `scan.reads_archive` once the whole archive fails, so that its timeout is awaited only once.
-    fn list_unreadable_offsets(
+    fn scan_segment_tiers(
         &self,
         index: u32,
         scan: &mut HistoryScan<'_>,
-    ) -> Vec<Range<LogOffset>> {
+    ) -> Vec<(Range<LogOffset>, Holding)> {
         let file = FileId::Segment(index);
-        let mut unreadable = vec![get_segment_start(index)..get_segment_start(index + 1)];
+        let whole = get_segment_start(index)..get_segment_start(index + 1);
+        let mut unreadable = vec![whole.clone()];
         if !self.tiers().is_evicted(file) {
             match self.list_damaged_offsets(index, scan) {
                 Ok(damaged) => unreadable = damaged,
@@ -93,7 +94,7 @@ impl Ledger {
             && let Some(archive) = self.tiers().find_archive(file).filter(|_| scan.reads_archive)
         {
             match check_archived_file(archive, file, scan) {
-                Ok(true) => unreadable.clear(),
+                Ok(true) => return vec![(whole, Holding::Archived)],
                 Ok(false) => {}
                 Err(error) => {
                     tracing::warn!(%error, "the archived segments from {file} on count as missing");
@@ -101,7 +102,14 @@ impl Ledger {
                 }
             }
         }
-        unreadable
+        let (mut ranges, mut start) = (Vec::new(), whole.start);
+        for offsets in unreadable {
+            ranges.push((start..offsets.start, Holding::Local));
+            start = offsets.end;
+            ranges.push((offsets, Holding::Damaged));
+        }
+        ranges.push((start..whole.end, Holding::Local));
+        ranges
     }
 
     /// Of the local file of segment `index`.
@@ -123,10 +131,6 @@ impl Ledger {
         }
         Ok(damaged)
     }
-}
-
-fn get_next_block((epoch, height): (Epoch, Height)) -> (Epoch, Height) {
-    (epoch, Height(height.0 + 1))
 }
 
 /// Precedes the header of segment `index`.
@@ -154,20 +158,16 @@ fn check_archived_file(
 
 impl LedgerReader<'_> {
     /// The committed blocks within `offsets`. If the index is unreadable, the result extends to the store's end.
-    fn find_blocks_within(self, offsets: Range<LogOffset>) -> Range<(Epoch, Height)> {
+    fn find_blocks_within(self, offsets: Range<LogOffset>) -> Range<BlockKey> {
         let all_rows = self.ledger.get_rows(TableId::Blocks);
         let rows = self.find_block_row(offsets.start).unwrap_or(all_rows.start)
             ..self.find_block_row(offsets.end).unwrap_or(all_rows.end);
-        if rows.is_empty() {
-            return (Epoch(0), Height(0))..(Epoch(0), Height(0));
-        }
-        let index = self.ledger.index.read();
-        index.get_block_height(rows.start)..get_next_block(index.get_block_height(rows.end - 1))
+        self.ledger.get_block_keys(rows)
     }
 
     /// The positions of the committed submissions that start within `offsets`. Where rows of the index are
     /// unreadable, the result extends to the next readable row.
-    fn find_positions_within(self, offsets: Range<LogOffset>) -> Range<u64> {
+    pub(super) fn find_positions_within(self, offsets: Range<LogOffset>) -> Range<u64> {
         let all_rows = self.ledger.get_rows(TableId::Submissions);
         let find_row = |row| {
             let read_row = || self.read_row::<SubmissionRow>(TableId::Submissions, row).ok();

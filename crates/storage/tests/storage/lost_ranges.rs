@@ -1,0 +1,214 @@
+//! J7: a copy with a signed loss, on a survivor and on a node that has copied the history around it.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use nuvale_execution::{CommittedState, JoinSnapshot, LostRange, LostRanges};
+use nuvale_storage::{Holding, LogItem, RecordKind, StorageError, install_join_snapshot};
+use nuvale_types::merkle::{SubtreeSource, prove_inclusion, verify_inclusion};
+use nuvale_types::{Digest, Epoch, Height};
+use tempfile::tempdir;
+
+use crate::harness::*;
+use crate::join::build_snapshot;
+
+/// The blocks with these indexes are lost, and the certificates of those from `CERTIFIED_COUNT` on.
+const LOST_INDEXES: std::ops::Range<usize> = 23..30;
+const CERTIFIED_COUNT: usize = 20;
+const JOIN_INDEX: usize = 250;
+
+fn get_size(history: &History, block_count: usize) -> u64 {
+    history.commits[block_count - 1].certificate.checkpoint().size
+}
+
+/// Every block has its own time.
+fn build_history() -> History {
+    let mut history = History::with_blocks(0);
+    for time_ms in 1..=300 {
+        history.builder.timestamp_ms = time_ms;
+        history.add_blocks(1);
+    }
+    history
+}
+
+fn build_lost_ranges(history: &History, is_confirmed: bool) -> Arc<LostRanges> {
+    let directory = tempdir().unwrap();
+    history.write_to(directory.path(), 0);
+    let node = TestNode::open(directory.path(), build_options());
+    let positions = get_size(history, LOST_INDEXES.start)..get_size(history, LOST_INDEXES.end);
+    let mut lost = LostRanges::default();
+    lost.insert_ranges(&[LostRange {
+        before_epoch: Epoch(0),
+        before: build_snapshot(history, LOST_INDEXES.start).state().tip(),
+        resume: build_snapshot(history, LOST_INDEXES.end).state().compute_snapshot_id(),
+        is_before_confirmed: is_confirmed,
+        is_resume_confirmed: is_confirmed,
+        subtree_hashes: node.storage.ledger.get_reader().get_range_hashes(positions).unwrap(),
+    }]);
+    lost.into()
+}
+
+fn open_with_loss(directory: &Path, lost: &Arc<LostRanges>) -> TestNode {
+    let mut node = TestNode::open(directory, build_options());
+    node.storage.apply_lost_ranges(lost);
+    node
+}
+
+/// Writes what a new node has after its transfer, with the snapshot `resume`.
+fn copy_history(
+    history: &History,
+    directory: &Path,
+    lost: &Arc<LostRanges>,
+    resume: CommittedState,
+) {
+    install_join_snapshot(directory, &build_snapshot(history, JOIN_INDEX)).unwrap();
+    let node = open_with_loss(directory, lost);
+    node.storage.history[0].insert_part(directory, &JoinSnapshot::from_state(resume)).unwrap();
+    drop(node);
+    let mut node = open_with_loss(directory, lost);
+    node.commit(&history.commits[JOIN_INDEX..]);
+    node.storage.history[1].append_commits(&history.commits[LOST_INDEXES.end..JOIN_INDEX]).unwrap();
+    let writer = &mut node.storage.history[0];
+    writer.append_commits(&history.commits[..CERTIFIED_COUNT]).unwrap();
+    assert!(!node.storage.ledger.find_history_status().unwrap().is_complete);
+    let commits = history.commits[CERTIFIED_COUNT..LOST_INDEXES.start].iter();
+    let blocks = Vec::from_iter(commits.flat_map(|commit| commit.blocks.clone()));
+    writer.append_boundary_blocks(&blocks).unwrap();
+    assert!(node.storage.ledger.find_history_status().unwrap().is_complete);
+}
+
+/// Exactly the lost entries are refused, and every other one has an inclusion proof.
+fn assert_only_lost_entries_are_refused(history: &History, node: &TestNode) {
+    let (ledger, checkpoint) =
+        (&node.storage.ledger, node.storage.ledger.get_certificate().unwrap().checkpoint());
+    let lost = get_size(history, LOST_INDEXES.start)..get_size(history, LOST_INDEXES.end);
+    for position in 0..get_size(history, LOST_INDEXES.end + 5) {
+        let result = ledger.get_reader().read_leaves(position..position + 1, 0, |_, _| true);
+        if lost.contains(&position) {
+            assert!(matches!(result, Err(StorageError::MissingHistory)), "{position}: {result:?}");
+            continue;
+        }
+        let leaf = &history.leaves[position as usize];
+        assert!(result.unwrap()[0] == *leaf);
+        let proof = prove_inclusion(&ledger.get_reader(), position, checkpoint.size).unwrap();
+        verify_inclusion(hash_leaf(leaf), position, &proof, checkpoint).unwrap();
+    }
+    assert_eq!(ledger.list_history_gaps(), std::slice::from_ref(&lost));
+    let status = ledger.get_status();
+    let history_status = status.history.unwrap();
+    assert!(history_status.is_complete && !status.has_local_damage(), "{status:?}");
+    assert_eq!(history_status.lost_entry_count, lost.end - lost.start);
+}
+
+#[test]
+fn blocks_that_only_a_signed_loss_commits_are_served_after_a_restart() {
+    let (history, directory) = (build_history(), tempdir().unwrap());
+    let (lost, resume) =
+        (build_lost_ranges(&history, true), build_snapshot(&history, LOST_INDEXES.end));
+    copy_history(&history, directory.path(), &lost, resume.state().clone());
+    assert!(
+        !TestNode::open(directory.path(), build_options())
+            .storage
+            .ledger
+            .find_history_status()
+            .unwrap()
+            .is_complete
+    );
+    let mut node = open_with_loss(directory.path(), &lost);
+    assert_only_lost_entries_are_refused(&history, &node);
+
+    // A restored backup supplies the lost blocks.
+    node.storage.history[0].append_commits(&history.commits[LOST_INDEXES]).unwrap();
+    assert_eq!(node.storage.ledger.list_history_gaps(), []);
+    drop(node);
+    history.assert_matches(&open_with_loss(directory.path(), &lost).storage.ledger);
+}
+
+/// The time of the first entry of each block of `indexes`, or `None` if it is refused.
+fn list_block_times(
+    history: &History,
+    node: &TestNode,
+    indexes: std::ops::Range<usize>,
+) -> Vec<Option<u64>> {
+    let reader = node.storage.ledger.get_reader();
+    wait_until("the time index passes the loss", || {
+        reader.list_block_spans([get_size(history, JOIN_INDEX)]).is_ok()
+    });
+    let read_time = |index| {
+        reader.list_block_spans([get_size(history, index)]).ok().map(|it| it[0].timestamp_ms)
+    };
+    indexes.map(read_time).collect()
+}
+
+/// A false report can move an unconfirmed boundary, or name a fork that has the same entries.
+#[test]
+fn the_blocks_next_to_an_unconfirmed_boundary_have_no_time() {
+    let history = build_history();
+    let [confirmed_times, unconfirmed_times] = [true, false].map(|is_confirmed| {
+        let (directory, lost) = (tempdir().unwrap(), build_lost_ranges(&history, is_confirmed));
+        let resume = build_snapshot(&history, LOST_INDEXES.end).state().clone();
+        copy_history(&history, directory.path(), &lost, resume);
+        list_block_times(&history, &open_with_loss(directory.path(), &lost), 1..60)
+    });
+    for (index, (confirmed, unconfirmed)) in
+        (1..).zip(confirmed_times.iter().zip(&unconfirmed_times))
+    {
+        let is_unproved = (CERTIFIED_COUNT..=LOST_INDEXES.end).contains(&index);
+        assert!(unconfirmed.is_none() || !is_unproved && unconfirmed == confirmed, "block {index}");
+    }
+    assert!(confirmed_times[CERTIFIED_COUNT - 1].is_some(), "{confirmed_times:?}");
+    assert!(
+        unconfirmed_times[0].is_some() && unconfirmed_times[50].is_some(),
+        "{unconfirmed_times:?}"
+    );
+}
+
+#[test]
+fn a_survivor_pads_its_lost_blocks_and_takes_them_from_a_peer_later() {
+    let (history, directory) = (build_history(), tempdir().unwrap());
+    history.write_to(directory.path(), history.commits.len());
+    let mut records = read_records(directory.path());
+    records.retain(|record| record.kind == RecordKind::Block);
+    records[LOST_INDEXES].iter().for_each(|record| damage_record(directory.path(), record));
+    let lost = build_lost_ranges(&history, true);
+    let mut node = TestNode::open(directory.path(), enable_scrubber(build_options()));
+    let ledger = node.storage.ledger.clone();
+    wait_until("the damage is found", || {
+        ledger.get_status().damaged_block_count == LOST_INDEXES.len() as u64
+    });
+    node.storage.apply_lost_ranges(&lost);
+    wait_until("the lost blocks are padded", || !ledger.get_status().has_local_damage());
+    assert_only_lost_entries_are_refused(&history, &node);
+    assert!(scan_log(directory.path()).iter().all(|item| matches!(item, LogItem::Record(_))));
+    ledger
+        .get_reader()
+        .answer_challenge(Digest::ZERO, get_size(&history, LOST_INDEXES.end))
+        .unwrap();
+    drop((node, ledger));
+
+    assert!(
+        TestNode::open(directory.path(), build_options())
+            .storage
+            .ledger
+            .get_status()
+            .has_local_damage()
+    );
+    let node = open_with_loss(directory.path(), &lost);
+    assert_only_lost_entries_are_refused(&history, &node);
+    let ledger = &node.storage.ledger;
+    let holdings = ledger.scan_holdings(Default::default());
+    let [start, end] =
+        [LOST_INDEXES.start, LOST_INDEXES.end].map(|it| (Epoch(0), Height(it as u64 + 1)));
+    assert_eq!(holdings.list_unreadable_blocks(), ledger.list_replaceable_padding().unwrap());
+    assert!(
+        holdings
+            .iter_ranges(Holding::AcceptedLoss)
+            .map(|it| it.blocks.clone())
+            .eq(Some(start..end))
+    );
+    for block in history.iter_blocks().skip(LOST_INDEXES.start).take(LOST_INDEXES.len()) {
+        assert!(ledger.repair_block(block).unwrap());
+    }
+    wait_until("no block is padded", || ledger.list_history_gaps().is_empty());
+    history.assert_matches(ledger);
+}
