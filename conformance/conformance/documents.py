@@ -33,7 +33,7 @@ def verify_file(verifier: Verifier, text: bytes) -> Summary:
         document = parse_json(line)
         require(isinstance(document, dict), "a line is not an object")
         summary.line_count += 1
-        if "checkpoint" in document:
+        if "checkpoint" in document and "cutoff" not in document:
             verify_read(verifier, leaves, document)
             summary.hash_only_count += sum(len(leaf) == 2 for leaf in leaves)
             indexes[None].update(leaf["position"] for leaf in leaves)

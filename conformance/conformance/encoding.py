@@ -157,7 +157,7 @@ EPOCH_PROOF = define_structure(
     record=CONFIGURATION_RECORD, inclusion_proof=define_list(DIGEST), certificate=CERTIFICATE
 )
 SIGNED_STATEMENT = define_structure(node_id=U16, statement=STATEMENT, signature=SIGNATURE)
-# These two have no binary form that is signed. Encoding one checks its fields and their types.
+# These have no binary form that is signed. Encoding one checks its fields and their types.
 EVIDENCE = define_structure(
     node_id=U16,
     kind=encode_string,
@@ -165,6 +165,12 @@ EVIDENCE = define_structure(
     first=SIGNED_STATEMENT,
     second=SIGNED_STATEMENT,
     headers=define_list(HEADER),
+)
+CUTOFF_PROOF = define_structure(
+    cutoff=encode_string,
+    checkpoint=CHECKPOINT,
+    epoch=U64,
+    signatures=define_list(define_structure(node_id=U16, signature=SIGNATURE)),
 )
 RECEIPT = define_structure(
     position=U64,

@@ -48,6 +48,9 @@ class Epoch:
     def get_enclave_keys(self) -> dict[int, str]:
         return {node["id"]: node["enclave_key"] for node in self.configuration["nodes"]}
 
+    def get_host_keys(self) -> dict[int, str]:
+        return {node["id"]: node["host_key"] for node in self.configuration["nodes"]}
+
     def get_operator_keys(self) -> dict[int, str]:
         return {operator["id"]: operator["key"] for operator in self.configuration["operators"]}
 

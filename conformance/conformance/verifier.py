@@ -1,4 +1,4 @@
-"""Verifies certificates, receipts, evidence and epoch proofs as docs/formats.md specifies."""
+"""Verifies certificates, receipts, evidence, cutoffs and epoch proofs as docs/formats.md says."""
 
 import base64
 import re
@@ -9,8 +9,10 @@ from itertools import pairwise
 from pathlib import Path
 
 from .encoding import (
+    CHECKPOINT,
     CONFIGURATION_CHANGE,
     CONFIGURATION_RECORD,
+    CUTOFF_PROOF,
     DIGEST,
     EPOCH_PROOF,
     EVIDENCE,
@@ -52,14 +54,17 @@ class Verifier:
         validate_configuration(configuration)
         self.epochs = [Epoch(configuration, EMPTY_CHECKPOINT)]
         self.ledger_id = self.epochs[0].compute_digest()
+        self._end_headers: dict[int, Json] = {}
 
     def verify_document(self, document: Json) -> None:
-        """Verifies a receipt or a piece of evidence, after the epoch proofs that it carries."""
+        """Verifies a receipt, a cutoff or evidence, after the epoch proofs that it carries."""
         try:
             document = normalize_hexadecimal(document)
             self.verify_epoch_proofs(document)
             if "kind" in document:
                 self.verify_evidence(document)
+            elif "cutoff" in document:
+                self.verify_cutoff(document)
             else:
                 self.verify_receipt(document)
         except (AttributeError, KeyError, TypeError, ValueError, struct.error) as error:
@@ -79,6 +84,20 @@ class Verifier:
         require(is_canonical, "payload_base64 is not canonical Base64")
         leaf_hash = hash_entry(receipt, payload)
         verify_inclusion(leaf_hash, receipt["position"], receipt["inclusion_proof"], checkpoint)
+
+    def verify_cutoff(self, proof: Json) -> None:
+        CUTOFF_PROOF(remove_epoch_proofs(proof))
+        number, checkpoint, signatures = proof["epoch"], proof["checkpoint"], proof["signatures"]
+        epoch, time_ms = self._get_epoch(number), parse_time(proof["cutoff"])
+        fields = DIGEST(self.ledger_id), U64(number), U64(time_ms), CHECKPOINT(checkpoint)
+        verify_signatures(epoch.get_host_keys(), tag_message("cutoff", *fields), signatures)
+        require(len(signatures) > epoch.configuration["max_faulty"], "too few nodes signed")
+        if (header := self._end_headers.get(number)) is not None:
+            end = self.epochs[number + 1].genesis_checkpoint
+            is_inside = checkpoint["size"] < end["size"] or checkpoint == end
+            require(is_inside, f"{checkpoint} is beyond its epoch's end, {end}")
+            is_closed = header["view"] == 0 or time_ms <= header["timestamp_ms"]
+            require(is_closed, f"cutoff is after the end of epoch {number}")
 
     def verify_certificate(self, certificate: Json) -> Json:
         """Returns the checkpoint that `certificate` commits."""
@@ -150,6 +169,7 @@ class Verifier:
         next_epoch = Epoch(configuration, checkpoint)
         if number + 1 == len(self.epochs):
             self.epochs.append(next_epoch)
+            self._end_headers[number] = certificate["header"]
         require(self.epochs[number + 1] == next_epoch, f"epoch {number} has two different ends")
 
     def _get_epoch(self, number: int) -> Epoch:
@@ -200,6 +220,14 @@ def remove_epoch_proofs(document: Json) -> Json:
 def format_time(timestamp_ms: int) -> str:
     time = datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=min(timestamp_ms, MAX_TIME_MS))
     return time.isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+def parse_time(text: str) -> int:
+    """The inverse of `format_time`."""
+    elapsed = datetime.fromisoformat(text) - datetime.fromtimestamp(0, UTC)
+    timestamp_ms = elapsed // timedelta(milliseconds=1)
+    require(format_time(timestamp_ms) == text, f"{text} is not in UTC with milliseconds")
+    return timestamp_ms
 
 
 def load_verifier(cluster_file: Path) -> Verifier:

@@ -10,7 +10,7 @@ b'an instruction'
 from ._asynchronous import AsyncClient, AsyncReader, AsyncStreamWriter
 from ._blocking import Client, Reader, StreamWriter
 from ._checkpoint import Checkpoint
-from ._native import VERSION, Cluster, Leaf, Receipt, write_receipts
+from ._native import VERSION, Cluster, Cutoff, Leaf, Receipt, write_receipts
 from ._verification import Gap, VerifiedLines
 from .errors import (
     CheckpointMismatchError,
@@ -37,6 +37,7 @@ __all__ = [
     "Client",
     "Cluster",
     "ConfigurationError",
+    "Cutoff",
     "ForkError",
     "Gap",
     "IncompleteAppendError",

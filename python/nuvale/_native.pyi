@@ -16,6 +16,7 @@ __all__ = [
     "BlockingIterator",
     "Client",
     "Cluster",
+    "Cutoff",
     "Leaf",
     "Operation",
     "Reader",
@@ -46,8 +47,25 @@ class Cluster:
     def verify_receipt(self, line: str | bytes) -> Receipt:
         """Verifies one receipt offline and returns its content."""
 
+    def verify_cutoff(self, line: str | bytes) -> Cutoff:
+        """Verifies one cutoff proof offline and returns its content."""
+
     def verify_lines(self, lines: Iterable[str | bytes]) -> VerifiedLines:
         """Verifies receipts, evidence and proofs offline, and returns their count."""
+
+@final
+class Cutoff:
+    """Verified proof of the ledger's size at a time."""
+
+    @property
+    def time(self) -> datetime: ...
+    @property
+    def checkpoint(self) -> Checkpoint: ...
+    def includes(self, receipt: Receipt) -> bool:
+        """Whether the entry of `receipt` is before the cutoff."""
+
+    def to_json(self) -> str:
+        """One line that verifies with the genesis alone."""
 
 @final
 class Receipt:

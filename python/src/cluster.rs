@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use nuvale_client::{
     FileVerifier, Gap, InvalidLine, Line, Verdict, VerdictTally, read_document_group,
-    verify_receipt,
+    verify_cutoff, verify_receipt,
 };
 use nuvale_types::EpochChain;
 use pyo3::exceptions::PyTypeError;
@@ -13,6 +13,7 @@ use pyo3::prelude::*;
 use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
 use pyo3::types::{PyBytes, PyString};
 
+use crate::cutoff::Cutoff;
 use crate::errors::{VerificationError, convert_file_error};
 use crate::executor::ProcessLocal;
 use crate::receipt::Receipt;
@@ -44,6 +45,13 @@ impl Cluster {
             self.verify_with_epochs(py, |epochs| verify_receipt(epochs, line.as_ref()))?;
         let receipt = receipt.map_err(|error| VerificationError::new_err(format!("{error:#}")))?;
         Ok(Receipt::from_verified(receipt, self.inner.get()?.get_epochs()))
+    }
+
+    /// Verifies one cutoff proof offline and returns its content. Raises `VerificationError`.
+    fn verify_cutoff(&self, py: Python, line: Text) -> PyResult<Cutoff> {
+        let proof = self.verify_with_epochs(py, |epochs| verify_cutoff(epochs, line.as_ref()))?;
+        let proof = proof.map_err(|error| VerificationError::new_err(format!("{error:#}")))?;
+        Ok(Cutoff { proof, epochs: self.inner.get()?.get_epochs() })
     }
 
     /// Verifies lines of receipts, evidence and proofs offline, as `nuvale verify` does, and returns

@@ -8,6 +8,7 @@
 mod checkpoint;
 mod client;
 mod cluster;
+mod cutoff;
 mod errors;
 mod executor;
 mod iteration;
@@ -25,6 +26,8 @@ mod native {
     use crate::client::{Client, has_range_ended};
     #[pymodule_export]
     use crate::cluster::Cluster;
+    #[pymodule_export]
+    use crate::cutoff::Cutoff;
     #[pymodule_export]
     use crate::iteration::{AsyncioIterator, BlockingIterator};
     #[pymodule_export]

@@ -1,16 +1,15 @@
-"""Makes a configuration change while the clocks of the nodes and of the operator are behind."""
+"""Runs nodes and commands with wrong clocks."""
 
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
-from datetime import datetime, timezone
 
 import pytest
 
-from support import BINARY, run_command
+from support import LocalCluster
 
 
-def restart_nodes(cluster):
+def restart_nodes(cluster: LocalCluster) -> None:
     for node_id in cluster.node_ids:
         cluster.stop_process(node_id)
     cluster.start_all_nodes()
@@ -32,20 +31,3 @@ def shift_clocks(clock_offset: str) -> Iterator[None]:
             patch.setenv(name, wrapper.stdout.readline().strip())
         patch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
         yield
-
-
-def count_entries_around_change(cluster, clock_offset, **change_options):
-    """Returns the number of entries in one complete range, before and after the change."""
-    identity = ["--cluster", cluster.cluster_file, "--key", cluster.get_key_file()]
-    cluster.start_all_nodes()
-    run_command(BINARY, "append", *identity, "--lines", "-", input="before\n")
-    until = datetime.now(timezone.utc).isoformat()
-    export = [BINARY, "export", *identity, "--format", "jsonl", "--until", until]
-    first_count = len(run_command(*export).splitlines())
-
-    with shift_clocks(clock_offset):
-        restart_nodes(cluster)
-        cluster.change_configuration("--max-streams-per-member", 2000, **change_options)
-        run_command(BINARY, "append", *identity, "--lines", "-", input="after\n")
-    restart_nodes(cluster)
-    return first_count, len(run_command(*export).splitlines())

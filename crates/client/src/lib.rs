@@ -56,9 +56,9 @@ pub use client::{Client, ClientOptions};
 pub use cluster::Cluster;
 pub use committed::CommittedEntry;
 pub use documents::{
-    CertifiedLine, FileVerifier, Gap, InvalidLine, Line, LineResult, ListPart, ListWriter,
-    MAX_DOCUMENT_BYTES, Omissions, ProvedFact, Verdict, VerdictTally, read_document_group,
-    verify_lines, verify_receipt,
+    CertifiedLine, CutoffRelation, CutoffTracker, FileVerifier, Gap, InvalidLine, Line, LineResult,
+    ListPart, ListWriter, MAX_DOCUMENT_BYTES, Omissions, ProvedFact, Verdict, VerdictTally,
+    read_document_group, verify_cutoff, verify_lines, verify_receipt,
 };
 pub use entry_limits::EntryLimits;
 pub use error::{AppendError, Error, NodeError, Rejection};
@@ -70,8 +70,8 @@ pub use line_reader::{LineError, LineReader};
 pub use nuvale_api::files::FileError;
 pub use nuvale_api::files::read_key_file;
 pub use nuvale_types::{
-    self as types, BlockTime, Checkpoint, EpochChain, MemberId, NodeId, Position, Receipt,
-    StreamId, StreamKey,
+    self as types, BlockTime, Checkpoint, Cutoff, CutoffProof, EpochChain, MemberId, NodeId,
+    Position, Receipt, StreamId, StreamKey,
 };
 #[doc(hidden)]
 pub use parallel::{has_thread_pool, run_on_new_thread};

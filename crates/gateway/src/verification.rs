@@ -6,8 +6,8 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use nuvale_client::{
-    FileVerifier, InvalidLine, LineError, LineReader, Omissions, Verdict, VerdictTally,
-    read_document_group, run_on_new_thread,
+    CutoffRelation, FileVerifier, InvalidLine, LineError, LineReader, Omissions, Verdict,
+    VerdictTally, read_document_group, run_on_new_thread,
 };
 use nuvale_types::EpochChain;
 use serde::Serialize;
@@ -27,6 +27,8 @@ pub struct Report {
     errors: Vec<InvalidLine>,
     #[serde(flatten)]
     omissions: Omissions,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    cutoff_relations: Vec<CutoffRelation>,
     #[serde(skip)]
     has_unknown_epoch: bool,
 }
@@ -79,6 +81,7 @@ fn build_report(text: &Bytes, mut epochs: EpochChain) -> Result<Report, LineErro
     let (mut verifier, mut report) = (FileVerifier::with_list_checks(), Report::default());
     let mut record_verdict = |verdict: Verdict| {
         report.has_unknown_epoch |= verdict.has_unknown_epoch();
+        report.cutoff_relations.extend(report.tally.cutoffs.find_relation(&verdict));
         report.errors.extend(report.tally.record_verdict(verdict));
     };
     while let Some(group) = read_document_group(&mut lines)? {

@@ -41,7 +41,7 @@ impl Cutoff {
 /// A cutoff with the signatures of more than `max_faulty` voting nodes of `epoch`. It verifies offline
 /// against the genesis configuration and the epoch proofs up to `epoch`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "CutoffProofFields", into = "CutoffProofFields")]
+#[serde(from = "CutoffProofFields", into = "CutoffProofFields")]
 pub struct CutoffProof {
     pub cutoff: Cutoff,
     pub epoch: Epoch,
@@ -61,15 +61,10 @@ struct CutoffProofFields {
     _epoch_proofs: IgnoredAny,
 }
 
-impl TryFrom<CutoffProofFields> for CutoffProof {
-    type Error = VerifyError;
-
-    fn try_from(fields: CutoffProofFields) -> Result<Self, VerifyError> {
+impl From<CutoffProofFields> for CutoffProof {
+    fn from(fields: CutoffProofFields) -> Self {
         let CutoffProofFields { cutoff: time, checkpoint, epoch, signatures, .. } = fields;
-        if time != BlockTime::from_timestamp_ms(time.get_timestamp_ms()) {
-            return Err(VerifyError::Malformed("`cutoff` is not a whole millisecond".into()));
-        }
-        Ok(Self { cutoff: Cutoff { time, checkpoint }, epoch, signatures })
+        Self { cutoff: Cutoff { time, checkpoint }, epoch, signatures }
     }
 }
 
@@ -82,6 +77,9 @@ impl From<CutoffProof> for CutoffProofFields {
 
 impl CutoffProof {
     pub fn verify(&self, epochs: &EpochChain) -> Result<Cutoff, VerifyError> {
+        if self.cutoff.time != BlockTime::from_timestamp_ms(self.cutoff.time.get_timestamp_ms()) {
+            return Err(VerifyError::Malformed("`cutoff` is not a whole millisecond".into()));
+        }
         let committee = epochs.get_committee(self.epoch)?;
         let (actual, required) = (self.signatures.len(), committee.quorums().max_faulty + 1);
         if actual < required {

@@ -1,47 +1,149 @@
-"""A configuration change lowers block times only if its operator asks for that."""
+"""A complete time range and a cutoff never change, whatever all the clocks do."""
 
-from clock_support import count_entries_around_change, restart_nodes, shift_clocks
-from support import BINARY, LocalCluster, run_command
+import json
+from datetime import datetime, timedelta, timezone
+from typing import Any
 
+import pytest
 
-def test_complete_range_gains_no_entry_while_all_clocks_are_behind(stopped_cluster):
-    counts = count_entries_around_change(
-        stopped_cluster,
-        "-1d",
-        submit_options=["--timeout", "5s"],
-        expected_code=1,
-        expected_error="--lower-block-times",
-    )
-    assert counts == (1, 1)
+from clock_support import restart_nodes, shift_clocks
+from support import BINARY, LocalCluster, run_command, wait_until
 
 
-def test_voters_that_lack_the_highest_block_time_allow_no_change(
+def run_client(cluster: LocalCluster, command: str, *options: object, **keywords: Any) -> list[Any]:
+    identity = ["--cluster", cluster.cluster_file, "--key", cluster.get_key_file()]
+    output = run_command(BINARY, command, *identity, "--timeout", "50s", *options, **keywords)
+    return list(map(json.loads, output.splitlines()))
+
+
+def append_lines(cluster: LocalCluster, lines: str = "entry\n") -> Any:
+    """Returns the last receipt."""
+    return run_client(cluster, "append", "--lines", "-", input=lines)[-1]
+
+
+def get_time(offset_days: int = 0) -> str:
+    time = datetime.now(timezone.utc) + timedelta(days=offset_days, milliseconds=1)
+    return time.isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+def read_range(cluster: LocalCluster, until: str) -> tuple[list[Any], Any]:
+    """Returns the export of the complete range, and the checkpoint of its cutoff."""
+    (proof,) = run_client(cluster, "cutoff", until)
+    return run_client(cluster, "export", "--until", until), proof["checkpoint"]
+
+
+def recover_all_nodes(cluster: LocalCluster) -> None:
+    """Stops the nodes, and ends their epoch with a recovery block."""
+    reports = [cluster.directory / f"{node_id}.report" for node_id in cluster.node_ids]
+    plan, cluster_option = cluster.directory / "plan.json", ["--cluster", cluster.cluster_file]
+
+    def run_on_node(node_id: int, *arguments: object) -> None:
+        node = ["--cluster-dir", cluster.directory, "--node", node_id]
+        run_command(BINARY, "recovery", *arguments, *node)
+
+    for node_id in cluster.node_ids:
+        cluster.stop_process(node_id)
+    for node_id, report in enumerate(reports):
+        run_on_node(node_id, "export", "--output", report)
+    run_command(BINARY, "recovery", "plan", *cluster_option, "--output", plan, *reports)
+    for operator_id in cluster.node_ids:
+        key_file = cluster.directory / f"operators/{operator_id}.key"
+        run_command(BINARY, "configuration", "sign", *cluster_option, "--key", key_file, plan)
+    for node_id in cluster.node_ids:
+        run_on_node(node_id, "install", plan)
+
+
+def test_entries_get_the_true_time_after_all_clocks_were_a_year_ahead(
     stopped_cluster: LocalCluster,
 ) -> None:
-    cluster = stopped_cluster
-    identity = ["--cluster", cluster.cluster_file, "--key", cluster.get_key_file()]
-
-    def append_lines(lines: str) -> None:
-        run_command(BINARY, "append", *identity, "--timeout", "50s", "--lines", "-", input=lines)
-
-    with shift_clocks("-1d"):
+    cluster, start = stopped_cluster, get_time()
+    with shift_clocks("+365d"):
         cluster.start_all_nodes()
-        # A joined node fetches only a first page of these.
-        append_lines(("x" * 10_000 + "\n") * 300)
+        append_lines(cluster)
+        (misdated,) = run_client(cluster, "export")
     restart_nodes(cluster)
-    append_lines("with the highest block time\n")
+    append_lines(cluster)
+    until = get_time()
+    (row,), checkpoint = read_range(cluster, until)
+    assert row["position"] == 1
+    assert start <= row["recorded_at"] < until
+    # The misdated entry keeps its time, and the cutoff counts it because it precedes a timely one.
+    assert run_client(cluster, "export") == [misdated, row]
+    assert misdated["recorded_at"] > get_time(364)
+    assert checkpoint["size"] == 2
+
+
+@pytest.mark.parametrize("restarts_after_change", [False, True])
+def test_a_change_with_all_clocks_behind_adds_no_entry_to_a_complete_range(
+    cluster: LocalCluster, restarts_after_change: bool
+) -> None:
+    append_lines(cluster)
+    until = get_time()
+    expected = read_range(cluster, until)
+    assert len(expected[0]) == expected[1]["size"] == 1
+    if restarts_after_change:
+        cluster.change_configuration("--max-streams-per-member", 1999)
+        (cluster.directory / "change.json").unlink()
     with shift_clocks("-1d"):
         restart_nodes(cluster)
-        append_lines("with an earlier header\n")
+        append_lines(cluster)
+        cluster.change_configuration("--max-streams-per-member", 2000)
+        append_lines(cluster)
+    assert read_range(cluster, until) == expected
+    restart_nodes(cluster)
+    assert read_range(cluster, until) == expected
+    assert len(run_client(cluster, "export", "--since", until)) == 2
+
+
+@pytest.mark.parametrize(("closing_days", "recovery_offset"), [(1, "+0d"), (0, "-1d")])
+def test_a_recovery_after_wrong_clocks_adds_no_entry_to_a_complete_range(
+    stopped_cluster: LocalCluster, closing_days: int, recovery_offset: str
+) -> None:
+    cluster = stopped_cluster
+    with shift_clocks(f"+{closing_days}d"):
+        cluster.start_all_nodes()
+        append_lines(cluster)
+        until = get_time(closing_days)
+        expected = read_range(cluster, until)
+    with shift_clocks(recovery_offset):
+        restart_nodes(cluster)
+        append_lines(cluster)
+        recover_all_nodes(cluster)
+        cluster.start_all_nodes()
+        append_lines(cluster)
+        wait_until(
+            lambda: "Block times are ahead" in cluster.get_status(0)["summary"],
+            "the status reports that the closed time is ahead",
+        )
+    with shift_clocks(f"+{closing_days}d"):
+        assert read_range(cluster, until) == expected
+        assert len(run_client(cluster, "export", "--since", until)) == 2
+    assert len(expected[0]) == expected[1]["size"] == 1
+
+
+def test_voters_without_the_history_keep_a_time_closed(cluster: LocalCluster) -> None:
+    # A joined node fetches only a first page of these.
+    append_lines(cluster, ("x" * 10_000 + "\n") * 300)
+    until = get_time()
+    run_client(cluster, "cutoff", until)
+    with shift_clocks("-1d"):
+        restart_nodes(cluster)
+        append_lines(cluster)
         for node_id in cluster.node_ids[1:]:
             settings = "[join]\nmin_lag_entries = 1\nhistory_bytes_per_second = 1"
             (cluster.directory / f"nodes/{node_id}/node.toml").write_text(settings)
             cluster.wipe_node(node_id)
             cluster.wait_for_metric(node_id, ("nuvale_state", "active"), 1)
-        cluster.change_configuration(
-            "--max-streams-per-member",
-            2000,
-            submit_options=["--timeout", "5s"],
-            expected_code=1,
-            expected_error="--lower-block-times",
+        cluster.stop_process(0)
+        assert append_lines(cluster)["recorded_at"] >= until
+
+
+def test_a_client_whose_clock_is_ahead_closes_no_time(cluster: LocalCluster) -> None:
+    identity = ["--cluster", cluster.cluster_file, "--key", cluster.get_key_file()]
+    with shift_clocks("+2d"):
+        run_command(
+            *(BINARY, "cutoff", *identity, "--timeout", "3s", get_time(1)),
+            expected_code=3,
+            expected_error="still open",
         )
+    assert append_lines(cluster)["recorded_at"] < get_time()

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use indicatif::ProgressBar;
 use nuvale_api::epoch_file::read_epochs_from;
 use nuvale_client::{FileVerifier, InvalidLine, Omissions, ProvedFact, Verdict, VerdictTally};
-use nuvale_types::{Entry, EpochChain};
+use nuvale_types::{Cutoff, Entry, EpochChain};
 
 use crate::exit::ClassifyError;
 use crate::options::ClusterOption;
@@ -18,9 +18,11 @@ use crate::proof_file::read_document_groups;
 #[command(after_help = "\
 Exits 1 if any line is invalid, if there is none, or if a gateway's list is incomplete.
 The verdict also names what valid lines do not prove: gaps, and leaves without a payload.
+After a proof of `nuvale cutoff`, it says for each receipt whether that is before the cutoff.
 
 Examples:
   nuvale verify --cluster ledger/cluster.toml receipts.jsonl
+  nuvale verify cutoff.json receipts.jsonl
   nuvale evidence | nuvale verify -")]
 pub struct Arguments {
     #[command(flatten)]
@@ -34,7 +36,7 @@ pub struct Arguments {
     /// Also exit 1 if there is a gap, or a leaf without a payload
     #[arg(long)]
     require_complete: bool,
-    /// Output of `append`, `receipt`, `list`, `read`, `evidence` or `prove`; `-` is stdin
+    /// Output of `append`, `receipt`, `list`, `read`, `cutoff`, `evidence` or `prove`; `-` is stdin
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
 }
@@ -50,6 +52,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Verifier { epochs, shows_facts: arguments.show, tally: VerdictTally::default() };
     for path in &arguments.files {
         verifier.verify_file(path)?;
+    }
+    if verifier.tally.cutoffs.is_cutoff_after_leaves() {
+        print_progress(format_args!(
+            "warning: a cutoff applies only to later lines, so give it before the receipts"
+        ));
     }
     verifier.tally.check_validity()?;
     let line_count = verifier.tally.line_count;
@@ -101,9 +108,10 @@ impl Verifier {
     ) -> anyhow::Result<()> {
         let (path, line_number) = (path.display(), verdict.line_number);
         progress.inc(verdict.document_count);
-        if self.shows_facts
-            && let Some(description) = describe_fact(&verdict)
-        {
+        let is_shown = self.shows_facts || matches!(verdict.fact, Some(ProvedFact::Cutoff(_)));
+        let fact = is_shown.then(|| describe_fact(&verdict)).flatten();
+        let relation = self.tally.cutoffs.find_relation(&verdict).map(|it| it.to_string());
+        for description in fact.into_iter().chain(relation) {
             progress.suspend(|| print_line(format_args!("{path}:{line_number}: {description}")))?;
         }
         if let Some(InvalidLine { message, .. }) = self.tally.record_verdict(verdict) {
@@ -143,6 +151,9 @@ fn describe_fact(verdict: &Verdict) -> Option<String> {
         }
         ProvedFact::Prefix(old) => {
             format!("size {} with root {} is a prefix of {ledger}", old.size, old.root)
+        }
+        ProvedFact::Cutoff(Cutoff { time, checkpoint }) => {
+            format!("the ledger has size {} at the cutoff {time}", checkpoint.size)
         }
         ProvedFact::BrokenEnclave { node_id, kind, epoch } => {
             let kind = serde_json::json!(kind);

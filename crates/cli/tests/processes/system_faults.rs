@@ -167,7 +167,15 @@ async fn timestamps_follow_a_correction_of_the_clock_in_either_direction() {
     fs::remove_file(&clock_file).unwrap();
     // A leader follows its clock only once the other nodes have announced theirs.
     wait_until("the time is correct", async || get_days_ahead().await == 0).await;
-    wait_for_summary(&cluster, "Block times are ahead of the clock on nodes 0, 1, 2, 3.").await;
+    let since = nuvale_types::BlockTime::from_timestamp_ms(
+        SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + DAY_MS,
+    );
+    let position = cluster.append_lines(0, "entry").await.remove(0)["position"].as_u64();
+    let export = cluster.invoke_as_auditor(&format!("export --since {since} --timeout 60s"));
+    let misdated = export.read_json().await;
+    assert!(
+        misdated[0]["position"] == 0 && misdated.last().unwrap()["position"].as_u64() < position
+    );
     fs::write(&clock_file, "").unwrap();
     wait_until("the time is ahead", async || get_days_ahead().await == 30).await;
 }

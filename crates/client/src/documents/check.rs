@@ -7,7 +7,8 @@ use anyhow::{Context, ensure};
 use nuvale_api::files::json::parse_json;
 use nuvale_types::merkle::{verify_consistency, verify_inclusion};
 use nuvale_types::{
-    Digest, EpochChain, EpochProof, Evidence, Position, VerifiedCertificate, VerifyError,
+    CutoffProof, Digest, EpochChain, EpochProof, Evidence, Position, VerifiedCertificate,
+    VerifyError,
 };
 
 use super::ProvedFact;
@@ -16,6 +17,7 @@ use crate::parallel::map_in_parallel;
 
 pub(super) enum Checked {
     Evidence(ProvedFact),
+    Cutoff(CutoffProof),
     Leaf {
         position: Position,
         leaf_hash: Digest,
@@ -43,12 +45,16 @@ pub(super) fn check_documents(
             evidence.verify(committee)?;
             Ok(Checked::Evidence(ProvedFact::BrokenEnclave { node_id, kind, epoch }))
         }
+        Claim::Cutoff(proof) => {
+            proof.verify(epochs).map_err(|error| describe_error(&error, "cutoff"))?;
+            Ok(Checked::Cutoff(proof))
+        }
         Claim::Leaf { position, leaf_hash, has_content } => {
             Ok(Checked::Leaf { position, leaf_hash, has_content })
         }
         Claim::Certified { certificate, claim } => {
-            let certificate =
-                (certificates[certificate].as_ref()).map_err(describe_certificate_error)?;
+            let certificate = (certificates[certificate].as_ref())
+                .map_err(|error| describe_error(error, "certificate"))?;
             verify_claim(&claim, certificate)?;
             Ok(Checked::Certified { certificate: certificate.clone(), claim })
         }
@@ -56,13 +62,13 @@ pub(super) fn check_documents(
     map_in_parallel(documents, |document| check_claim(document?.claim))
 }
 
-fn describe_certificate_error(error: &VerifyError) -> anyhow::Error {
+fn describe_error(error: &VerifyError, subject: &str) -> anyhow::Error {
     anyhow::Error::new(error.clone()).context(match error {
-        VerifyError::UnknownEpoch(_) => {
-            "the certificate needs newer epoch proofs; run `nuvale configuration fetch`, or pass \
+        VerifyError::UnknownEpoch(_) => format!(
+            "the {subject} needs newer epoch proofs; run `nuvale configuration fetch`, or pass \
              the output of `nuvale epochs` to `nuvale verify --epochs`"
-        }
-        _ => "invalid certificate",
+        ),
+        _ => format!("invalid {subject}"),
     })
 }
 
@@ -111,7 +117,7 @@ fn verify_certificates<'text>(
 ) -> HashMap<&'text str, Result<VerifiedCertificate, VerifyError>> {
     let find_certificate = |document: &Document<'text>| match document.claim {
         Claim::Certified { certificate, .. } => Some(certificate),
-        Claim::Evidence(_) | Claim::Leaf { .. } => None,
+        Claim::Evidence(_) | Claim::Cutoff(_) | Claim::Leaf { .. } => None,
     };
     let mut certificates: Vec<_> =
         documents.iter().flatten().filter_map(find_certificate).collect();

@@ -6,8 +6,9 @@ use nuvale_api::files::json::parse_json;
 use nuvale_types::encoding::base64_bytes;
 use nuvale_types::merkle::RangeProof;
 use nuvale_types::{
-    BlockTime, Checkpoint, ConfigurationRecord, Digest, Entry, Epoch, Evidence, EvidenceKind,
-    Header, MemberId, NodeId, Position, Salt, SignedStatement, StreamId,
+    BlockTime, Checkpoint, ConfigurationRecord, Cutoff, CutoffProof, Digest, Entry, Epoch,
+    Evidence, EvidenceKind, Header, MemberId, NodeId, NodeSignature, Position, Salt,
+    SignedStatement, StreamId,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -21,6 +22,7 @@ pub(super) struct Document<'text> {
 
 pub(super) enum Claim<'text> {
     Evidence(Box<Evidence>),
+    Cutoff(CutoffProof),
     /// A line of `nuvale read`, which a later [`TreeClaim::Range`] proves.
     Leaf {
         position: Position,
@@ -89,12 +91,14 @@ define_fields! {
     inclusion_proof: Vec<Digest>,
     old_checkpoint: Checkpoint,
     consistency_proof: Vec<Digest>,
+    cutoff: BlockTime,
     checkpoint: Checkpoint,
     #[serde(borrow)] certificate: &'text RawValue,
     range_proof: Vec<Digest>,
     node_id: NodeId,
     kind: EvidenceKind,
     epoch: Epoch,
+    signatures: Vec<NodeSignature>,
     first: Box<SignedStatement>,
     second: Box<SignedStatement>,
     headers: Vec<Header>,
@@ -122,6 +126,13 @@ impl<'text> Fields<'text> {
     fn take_claim(&mut self) -> anyhow::Result<Claim<'text>> {
         if self.kind.is_some() {
             return Ok(Claim::Evidence(Box::new(self.take_evidence()?)));
+        }
+        if let Some(time) = self.cutoff.take() {
+            return Ok(Claim::Cutoff(CutoffProof {
+                cutoff: Cutoff { time, checkpoint: take_field!(self.checkpoint) },
+                epoch: take_field!(self.epoch),
+                signatures: take_field!(self.signatures),
+            }));
         }
         if let Some(certificate) = self.certificate.take().map(RawValue::get) {
             return Ok(Claim::Certified { certificate, claim: self.take_tree_claim()? });

@@ -1,9 +1,10 @@
 //! Verifies, offline, the JSON documents that the command line and the SDKs print: receipts,
-//! evidence, Merkle proofs and the output of `nuvale read`.
+//! evidence, cutoffs, Merkle proofs and the output of `nuvale read`.
 
 mod check;
 mod claim;
 mod coverage;
+mod cutoffs;
 mod groups;
 mod lists;
 mod tally;
@@ -11,13 +12,14 @@ mod tally;
 use anyhow::{Context, anyhow, bail, ensure};
 use nuvale_types::merkle::{LeafRun, RangeProof};
 use nuvale_types::{
-    Checkpoint, Digest, Entry, Epoch, EpochChain, EvidenceKind, NodeId, Position, Receipt,
-    StreamKey, VerifiedCertificate, VerifyError,
+    Checkpoint, Cutoff, CutoffProof, Digest, Entry, Epoch, EpochChain, EvidenceKind, NodeId,
+    Position, Receipt, StreamKey, VerifiedCertificate, VerifyError,
 };
 
 use self::check::{Checked, check_documents};
 use self::claim::TreeClaim;
 pub use self::coverage::{Gap, Omissions};
+pub use self::cutoffs::{CutoffRelation, CutoffTracker};
 pub use self::groups::{Line, MAX_DOCUMENT_BYTES, read_document_group};
 use self::lists::ListChecker;
 pub use self::lists::{ListPart, ListWriter};
@@ -30,7 +32,7 @@ pub struct CertifiedLine {
     pub leaf: Option<(Position, Digest)>,
 }
 
-/// `None` for valid evidence.
+/// `None` for valid evidence or a valid cutoff, which have no certificate.
 pub type LineResult = anyhow::Result<Option<CertifiedLine>>;
 
 /// What a valid document shows.
@@ -50,6 +52,7 @@ pub enum ProvedFact {
         hash_only_count: u64,
     },
     Prefix(Checkpoint),
+    Cutoff(Cutoff),
     BrokenEnclave {
         node_id: NodeId,
         kind: EvidenceKind,
@@ -86,6 +89,14 @@ pub fn verify_receipt(epochs: &mut EpochChain, json: &[u8]) -> anyhow::Result<Re
             Ok(Receipt { position, entry, inclusion_proof: proof, certificate })
         }
         _ => bail!("not a receipt: it needs `payload_base64` and `inclusion_proof`"),
+    }
+}
+
+/// Verifies one cutoff proof, and adds the epochs that it proves to `epochs`.
+pub fn verify_cutoff(epochs: &mut EpochChain, json: &[u8]) -> anyhow::Result<CutoffProof> {
+    match check_documents(epochs, &[json]).remove(0)? {
+        Checked::Cutoff(proof) => Ok(proof),
+        _ => bail!("not a cutoff proof: it needs `cutoff` and `signatures`"),
     }
 }
 
@@ -200,6 +211,7 @@ impl FileVerifier {
                         (Ok(Some(line)), Some(ProvedFact::Prefix(old_checkpoint)))
                     }
                 },
+                Ok(Checked::Cutoff(proof)) => (Ok(None), Some(ProvedFact::Cutoff(proof.cutoff))),
                 Ok(Checked::Evidence(fact)) => (Ok(None), Some(fact)),
                 Err(error) => (Err(error), None),
             };

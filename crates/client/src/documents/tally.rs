@@ -5,7 +5,7 @@ use nuvale_types::StreamKey;
 use serde::Serialize;
 
 use super::coverage::{Coverage, Omissions};
-use super::{ProvedFact, Verdict};
+use super::{CutoffTracker, ProvedFact, Verdict};
 
 /// Further invalid lines are only counted.
 const MAX_REPORTED_ERRORS: u64 = 20;
@@ -20,6 +20,8 @@ pub struct VerdictTally {
     error_count: u64,
     #[serde(skip)]
     coverage: Coverage,
+    #[serde(skip)]
+    pub cutoffs: CutoffTracker,
 }
 
 #[derive(Serialize)]
@@ -30,7 +32,8 @@ pub struct InvalidLine {
 
 impl VerdictTally {
     /// Returns the verdict's error, if it has one that is to be reported.
-    pub fn record_verdict(&mut self, verdict: Verdict) -> Option<InvalidLine> {
+    pub fn record_verdict(&mut self, mut verdict: Verdict) -> Option<InvalidLine> {
+        self.cutoffs.record_verdict(&mut verdict);
         let Verdict { line_number, document_count, result, fact } = verdict;
         self.line_count += document_count;
         match fact {
