@@ -81,8 +81,10 @@ pub(crate) fn choose_header_time(
     clock_ms: u64,
 ) -> u64 {
     let Bounds { anchor_ms, view_ms } = find_bounds(chain, parent, view, clock_ms);
-    let parent_ms = chain.find_valid_block(parent).map(|block| block.header.timestamp_ms);
-    let parent_ms = parent_ms.filter(|it| *it <= clock_ms.saturating_add(MAX_BASE_LEAD_MS));
+    // An epoch's genesis block has no header, and follows the certificate that ended the previous epoch.
+    let parent = chain.find_valid_block(parent).map(|block| &block.header);
+    let parent = parent.or(chain.state().certificate().map(|certificate| &certificate.header));
+    let parent_ms = parent.map(|header| header.timestamp_ms).filter(|it| *it <= clock_ms.saturating_add(MAX_BASE_LEAD_MS));
     clock_ms.max(closed_until_ms).max(anchor_ms).max(view_ms).max(parent_ms.unwrap_or(0))
 }
 

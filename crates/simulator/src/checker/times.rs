@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use nuvale_consensus::{MAX_CLOCK_OFFSET_MS, Timestamp};
 use nuvale_execution::{Commit, ExecutedBlock};
-use nuvale_types::{BlockTimeCalculator, Committee, Epoch, Height};
+use nuvale_types::{BlockTimeCalculator, Committee, ControlRecord, Epoch, Height};
 
 use super::{Checker, Violation};
 use crate::HostIndex;
@@ -85,7 +85,7 @@ impl BlockTimes {
         let (header, batches) = (&block.full_block.block.header, &block.full_block.batches);
         let unsealed = batches.iter().take_while(|batch| {
             let records = &batch.header().control_records;
-            records.iter().all(|record| matches!(record, nuvale_types::ControlRecord::Rejoin(_)))
+            records.iter().all(|record| matches!(record, ControlRecord::Rejoin(_)))
         });
         let closes_ms = unsealed.filter_map(|batch| batch.find_close_time_ms(committee));
         let until_ms = closes_ms.fold(self.get_closed_until_ms(), u64::max);
@@ -94,7 +94,8 @@ impl BlockTimes {
         self.sealed_epoch =
             block.execution.seal.as_ref().map(|_| header.epoch).or(self.sealed_epoch);
 
-        for dated in self.calculator.push_header(header, Some(0)) {
+        // The blocks of the empty ledger date no leaf.
+        for dated in self.calculator.push_header(header, Some(0)).iter().filter(|it| it.size > 0) {
             let actual_ms = dated.time_ms.expect("the checker has every header");
             let positions = self.leaf_times_ms.len()..dated.size as usize;
             if let Some(position) =

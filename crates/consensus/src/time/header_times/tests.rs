@@ -108,7 +108,7 @@ fn the_last_anchor_of_an_epoch_binds_the_next_epoch_also_after_a_restart() {
     let mut chain = Chain::new(builder.state.clone(), Vec::new());
     let record = sign_configuration_record(builder.state.committee(), build_configuration(7, 1));
     let change = builder.build_batch(Vec::new(), vec![ControlRecord::Configuration(record.into())]);
-    for (timestamp_ms, batches) in [(NOW_MS + 100, Vec::new()), (NOW_MS + 200, vec![change])] {
+    for (timestamp_ms, batches) in [(NOW_MS + 1_100, Vec::new()), (NOW_MS + 1_200, vec![change])] {
         builder.timestamp_ms = timestamp_ms;
         let commit = builder.commit_batches(batches);
         chain.insert_validated(commit.blocks[0].clone());
@@ -116,6 +116,6 @@ fn the_last_anchor_of_an_epoch_binds_the_next_epoch_also_after_a_restart() {
     }
     let (first, restarted) =
         ((get_ref_key(builder.state.tip()), View(1)), Chain::new(builder.state, Vec::new()));
-    assert_eq!(choose_header_time(&chain, first, 0, NOW_MS), NOW_MS + 100);
-    assert_eq!(choose_header_time(&restarted, first, 0, NOW_MS), NOW_MS + 200);
+    assert_eq!(choose_header_time(&chain, first, 0, NOW_MS), NOW_MS + 1_100);
+    assert_eq!(choose_header_time(&restarted, first, 0, NOW_MS), NOW_MS + 1_200);
 }
