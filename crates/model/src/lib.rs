@@ -11,6 +11,7 @@
 //!
 //! [`rejoin`] has the models of R1 to R4, and [`vote_writes`] that of the writes before a vote (S3).
 //! [`recovery_tail`] has the model of the reports that prove the tail of a recovery (C6).
+//! [`time_ranges`] has the model of block times and complete ranges (B3, T2 to T4).
 
 mod leader_change;
 mod model;
@@ -19,6 +20,7 @@ pub mod recovery_tail;
 pub mod rejoin;
 mod scope;
 mod state;
+pub mod time_ranges;
 pub mod vote_writes;
 
 pub use leader_change::{Report, Selection};

@@ -84,7 +84,9 @@ pub(crate) fn choose_header_time(
     // An epoch's genesis block has no header, and follows the certificate that ended the previous epoch.
     let parent = chain.find_valid_block(parent).map(|block| &block.header);
     let parent = parent.or(chain.state().certificate().map(|certificate| &certificate.header));
-    let parent_ms = parent.map(|header| header.timestamp_ms).filter(|it| *it <= clock_ms.saturating_add(MAX_BASE_LEAD_MS));
+    let parent_ms = parent
+        .map(|header| header.timestamp_ms)
+        .filter(|it| *it <= clock_ms.saturating_add(MAX_BASE_LEAD_MS));
     clock_ms.max(closed_until_ms).max(anchor_ms).max(view_ms).max(parent_ms.unwrap_or(0))
 }
 
