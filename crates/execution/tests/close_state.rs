@@ -57,7 +57,8 @@ fn only_more_than_f_distinct_voters_close_a_time() {
         VerifiedBatch::verify(batch.clone(), committee).unwrap();
 
         let other = build_close_batch(&chain, 101).header().control_records[0].clone();
-        let edits: [&dyn Fn(&mut Vec<ControlRecord>); 4] = [
+        type Edit<'a> = &'a dyn Fn(&mut Vec<ControlRecord>);
+        let edits: [Edit; 4] = [
             &|records| drop(records.pop()),
             &|records| records[1] = records[0].clone(),
             &|records| records.reverse(),
@@ -67,7 +68,9 @@ fn only_more_than_f_distinct_voters_close_a_time() {
             let mut records = batch.header().control_records.clone();
             edit(&mut records);
             let edited = chain.build_batch(Vec::new(), records);
-            assert!(!chain.state.execute(&[], &[edited.clone()]).close_state.has_close());
+            assert!(
+                !chain.state.execute(&[], std::slice::from_ref(&edited)).close_state.has_close()
+            );
             assert_eq!(VerifiedBatch::verify(edited, committee).is_ok(), node_count < 31);
         }
     }

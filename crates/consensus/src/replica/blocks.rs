@@ -236,6 +236,7 @@ impl Replica {
             return self.enter_epoch();
         }
         self.measure_commit(&commit);
+        self.anchor_watch.record_commit(&commit, self.core.view(), now);
         if let Some(proposer) = &mut self.proposer {
             proposer.record_commit(&commit);
         }

@@ -29,7 +29,7 @@ use crate::pacemaker::{Pacemaker, Participation};
 use crate::proposer::Proposer;
 use crate::rejoin::Rejoin;
 use crate::repeater::Repeater;
-use crate::time::CloseCollector;
+use crate::time::{AnchorWatch, CloseCollector};
 use crate::{Envelope, Input, Output, Settings, SettingsOverrides, Status, Timestamp};
 
 #[derive(Clone, Debug)]
@@ -63,6 +63,7 @@ pub struct Replica {
     recovery_plans: RecoveryPlans,
     witness: Witness,
     close_collector: CloseCollector,
+    anchor_watch: AnchorWatch,
     /// B6: when this node last committed, or requested a block for lack of a commit.
     idle_since: Timestamp,
 }
@@ -98,6 +99,7 @@ impl Replica {
             recovery_plans: RecoveryPlans::default(),
             witness: Witness::new(evidence),
             close_collector: CloseCollector::new(core.chain().state()),
+            anchor_watch: AnchorWatch::default(),
             idle_since: now,
             core,
             config,
@@ -219,7 +221,11 @@ impl Replica {
         let timeout = self.pacemaker.get_view_timeout(self.environment.now());
         let is_behind = self.catch_up.is_transferring(chain) || chain.is_far_behind();
         self.availability.scan_pool(timeout, is_behind, chain, &mut self.environment);
-        let offered_at = self.availability.find_oldest_offer_time();
+        // B6: an anchor is due like a batch without entries, which the leader paces.
+        let anchor_due_at = self.anchor_watch.find_start_time();
+        let anchor_due_at = anchor_due_at.map(|time| time + self.config.settings.max_view_timeout);
+        let offered_at =
+            self.availability.find_oldest_offer_time().into_iter().chain(anchor_due_at).min();
         if self.availability.is_waiting_for_link(self.environment.now()) {
             self.pacemaker.record_saturated_link(self.environment.now());
         }
@@ -271,6 +277,7 @@ impl Replica {
         self.pacemaker.enter_view(view, self.environment.now());
         self.availability.enter_view(view, self.environment.now());
         self.core.enter_view(view);
+        self.anchor_watch = AnchorWatch::default();
         (self.proposer, self.repeater) = (None, Repeater::default());
     }
 
@@ -288,6 +295,7 @@ impl Replica {
         self.update_excluded_leaders();
         self.rejoin.enter_epoch();
         self.close_collector.enter_epoch();
+        self.anchor_watch = AnchorWatch::default();
         for (sender, message) in std::mem::take(&mut self.next_epoch_messages).into_messages() {
             self.handle_input(
                 now,

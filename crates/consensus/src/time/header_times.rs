@@ -22,7 +22,7 @@ pub(super) fn is_far_ahead(timestamp_ms: u64, clock_ms: u64) -> bool {
 }
 
 /// The anchor that `block` is the first to name: its `prepared` block, if that is of the same view.
-fn find_named_anchor(block: &Block) -> Option<BlockKey> {
+pub(super) fn find_named_anchor(block: &Block) -> Option<BlockKey> {
     matches!(block.justification, Some(Justification::Votes(_)))
         .then(|| get_ref_key(block.header.prepared))
 }
