@@ -11,10 +11,8 @@ use parking_lot::Mutex;
 
 use crate::checkpoints::Checkpoints;
 use crate::clock::read_time;
-use crate::connection::{ConnectionPool, Rpc};
-use crate::read::hidden_leaves::ConfirmationState;
-use crate::read::receipt_times::ReachabilityProbe;
-use crate::receive_meter::SilenceTimer;
+use crate::confirmation_state::ConfirmationState;
+use crate::connection::{ConnectionPool, Rpc, SilenceTimer};
 use crate::{Cluster, Error, Fork, NodeError};
 
 #[derive(Clone, Debug)]
@@ -58,9 +56,6 @@ pub(crate) struct ClientState {
     pub checkpoints: Mutex<Checkpoints>,
     /// Whether a background task is proving the checkpoints consistent.
     pub is_linking: AtomicBool,
-    /// Whether too few nodes confirmed the last page of receipts. Block times need as many.
-    pub is_confirmation_unavailable: AtomicBool,
-    pub reachability_probe: Mutex<Option<ReachabilityProbe>>,
     pub router: Router,
     pub confirmation: Mutex<ConfirmationState>,
     epoch_search_times: Mutex<BTreeMap<NodeId, Instant>>,
@@ -101,8 +96,6 @@ impl Client {
             connections: ConnectionPool::default(),
             checkpoints: Mutex::new(Checkpoints::new(checkpoint)),
             is_linking: AtomicBool::new(false),
-            is_confirmation_unavailable: AtomicBool::new(false),
-            reachability_probe: Mutex::default(),
             confirmation: Mutex::default(),
             epoch_search_times: Mutex::default(),
         }))

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::select_ok;
 use nuvale_api::proto;
 use nuvale_types::encoding::encode;
-use nuvale_types::{ConfigurationChange, ConfigurationRecord, Position};
+use nuvale_types::{ConfigurationChange, ConfigurationRecord};
 use tokio::time::{Instant, sleep};
 
 use crate::client::Node;
@@ -123,7 +123,7 @@ impl Client {
 
 impl Node {
     async fn check_first_commit(mut self, record: &ConfigurationRecord) -> Result<(), NodeError> {
-        let certified_epoch = self.clone().read(Position(0), 0, 0).await?.certificate.header.epoch;
+        let certified_epoch = self.clone().fetch_newest_certificate().await?.header.epoch;
         if certified_epoch >= record.change.epoch {
             return Ok(());
         }

@@ -3,7 +3,7 @@
 use nuvale_flow::limits::CATCH_UP_WAIT;
 use nuvale_types::{Epoch, StreamKey};
 
-use crate::read::stream::CertificateChoice;
+use crate::read::CertificateChoice;
 use crate::{Client, Cluster, Error};
 
 /// The length limits for consecutive entries of a stream.

@@ -19,7 +19,6 @@
 //! [`Error::Shutdown`].
 
 mod administration;
-mod certificate_cache;
 mod checkpoints;
 mod client;
 mod clock;
@@ -27,7 +26,7 @@ mod cluster;
 mod committed;
 mod configuration_change;
 mod configuration_checks;
-mod confirmations;
+mod confirmation_state;
 mod conflicting_epochs;
 mod connection;
 mod copy_verification;
@@ -40,47 +39,45 @@ mod lost_entries;
 mod parallel;
 mod proof_documents;
 mod proofs;
-mod queries;
+mod quorum;
 mod read;
-mod read_channel;
-mod receive_meter;
-mod retry;
+mod request;
 mod writer;
 
-pub use administration::{
+pub use self::administration::{
     BlockPage, ChallengeAnswer, NodeReport, NodeState, NodeStatus, find_newest_status,
 };
-pub use bytes::Bytes;
-pub use checkpoints::{Fork, TrustedCheckpoint};
-pub use client::{Client, ClientOptions};
-pub use cluster::Cluster;
-pub use committed::CommittedEntry;
-pub use documents::{
+pub use self::checkpoints::{Fork, TrustedCheckpoint};
+pub use self::client::{Client, ClientOptions};
+pub use self::cluster::Cluster;
+pub use self::committed::CommittedEntry;
+pub use self::documents::{
     CertifiedLine, CutoffRelation, CutoffTracker, FileVerifier, Gap, InvalidLine, Line, LineResult,
     ListPart, ListWriter, MAX_DOCUMENT_BYTES, Omissions, ProvedFact, Verdict, VerdictTally,
     read_document_group, verify_cutoff, verify_lines, verify_receipt,
 };
-pub use entry_limits::EntryLimits;
-pub use error::{AppendError, Error, NodeError, Rejection};
-pub use line_formatter::{
+pub use self::entry_limits::EntryLimits;
+pub use self::error::{AppendError, Error, NodeError, Rejection};
+pub use self::line_formatter::{
     format_dated_receipts, format_evidence_line, format_line, format_receipts,
     format_receipts_in_parallel, format_self_contained_line,
 };
-pub use line_reader::{LineError, LineReader};
+pub use self::line_reader::{LineError, LineReader};
+#[doc(hidden)]
+pub use self::parallel::{has_thread_pool, run_on_new_thread};
+pub use self::proof_documents::ProofDocument;
+pub use self::proofs::InclusionProof;
+pub use self::read::{
+    CheckpointLine, Leaf, MemberReader, Page, Reader, ReceiptReader, TimeBound, TimeRange,
+    format_leaves,
+};
+pub use self::writer::{
+    AppendChain, Completion, CompletionCallback, PendingAppend, StreamOptions, StreamWriter,
+};
+pub use bytes::Bytes;
 pub use nuvale_api::files::FileError;
 pub use nuvale_api::files::read_key_file;
 pub use nuvale_types::{
     self as types, BlockTime, Checkpoint, Cutoff, CutoffProof, EpochChain, MemberId, NodeId,
     Position, Receipt, StreamId, StreamKey,
-};
-#[doc(hidden)]
-pub use parallel::{has_thread_pool, run_on_new_thread};
-pub use proof_documents::ProofDocument;
-pub use proofs::InclusionProof;
-pub use read::{
-    CheckpointLine, Leaf, MemberReader, Page, Reader, ReceiptReader, TimeBound, TimeRange,
-    format_leaves,
-};
-pub use writer::{
-    AppendChain, Completion, CompletionCallback, PendingAppend, StreamOptions, StreamWriter,
 };

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use nuvale_types::{Certificate, Checkpoint, Digest, Position, VerifiedCertificate};
 use serde::Serialize;
 
-use crate::client::Node;
-use crate::{Client, Error, Page, TrustedCheckpoint};
+use crate::{Client, Error, TrustedCheckpoint};
 
 /// As a line of [`crate::format_self_contained_line`], it passes [`crate::verify_lines`].
 #[derive(Clone, Debug, Serialize)]
@@ -60,16 +59,5 @@ impl Client {
             size if size < required_size => Err(Error::BeyondLedger { size, required_size }),
             _ => Ok(certificate),
         }
-    }
-
-    /// The highest certificate of a quorum, or the first that commits `sufficient_size` leaves.
-    pub(crate) async fn fetch_highest_certificate(
-        &self,
-        sufficient_size: u64,
-    ) -> Result<VerifiedCertificate, Error> {
-        let get_size = |page: &Page| page.certificate.checkpoint().size;
-        let read = |node: Node| node.read(Position(0), 0, 0);
-        let pages = self.read_from_quorum(read, |page| get_size(page) >= sufficient_size).await?;
-        Ok(pages.into_iter().max_by_key(get_size).expect("a quorum has answered").certificate)
     }
 }

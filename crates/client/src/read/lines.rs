@@ -5,7 +5,8 @@ use nuvale_types::{
 };
 use serde::Serialize;
 
-use crate::{Leaf, format_line};
+use super::leaf_query::Leaf;
+use crate::format_line;
 
 #[derive(Serialize)]
 struct LeafLine<'page> {

@@ -5,8 +5,10 @@ use std::collections::VecDeque;
 use futures::{StreamExt, TryStreamExt, stream};
 use nuvale_types::{Entry, MemberId, Position};
 
-use super::stream::CertificateChoice;
-use crate::{Client, Error, ReceiptReader, TimeRange};
+use super::entry_query::CertificateChoice;
+use super::receipt_reader::StreamPager;
+use super::times::TimeRange;
+use crate::{Client, Error};
 
 /// The streams share this many buffered entries...
 const TOTAL_PAGE_ENTRIES: usize = 8192;
@@ -25,7 +27,7 @@ impl Client {
         member_id: MemberId,
         times: TimeRange,
     ) -> Result<MemberReader, Error> {
-        let readers = self.list_member_receipts(member_id, times).await?;
+        let readers = self.list_stream_pagers(member_id, times, CertificateChoice::Newest).await?;
         let build_stream =
             |reader| BufferedStream { reader, buffer: VecDeque::new(), average_payload_bytes: 1 };
         Ok(MemberReader {
@@ -46,7 +48,7 @@ pub struct MemberReader {
 }
 
 struct BufferedStream {
-    reader: ReceiptReader,
+    reader: StreamPager,
     /// The entries that are read and not returned yet.
     buffer: VecDeque<(Position, Entry)>,
     /// Estimated from the last page.
@@ -71,14 +73,20 @@ impl BufferedStream {
         is_growth_limited: bool,
     ) -> Result<(), Error> {
         let count = (max_bytes / self.average_payload_bytes).clamp(1, max_count);
-        let mut entries = self.reader.read_entries(count as u64, CertificateChoice::Newest).await?;
+        self.reader.finish_search().await?;
+        let mut entries = Vec::new();
+        while entries.is_empty()
+            && let Some(page) = self.reader.pager.try_next_page(count as u64).await?
+        {
+            entries = page;
+        }
         let mut page_bytes: usize = entries.iter().map(|entry| entry.payload.len()).sum();
         let min_average = if is_growth_limited { self.average_payload_bytes / 2 } else { 0 };
         self.average_payload_bytes = (page_bytes / entries.len().max(1)).max(min_average).max(1);
         if page_bytes > max_bytes {
             while page_bytes > max_bytes && entries.len() > 1 {
                 page_bytes -= entries.pop().map_or(0, |entry| entry.payload.len());
-                self.reader.rewind_entries(1);
+                self.reader.pager.rewind_items(1);
             }
             // Each payload would keep the whole response in memory.
             entries.iter_mut().for_each(|entry| entry.payload = entry.payload.to_vec().into());
@@ -95,7 +103,7 @@ impl MemberReader {
         self.streams.retain(|stream| !stream.buffer.is_empty());
 
         // A stream's unread entries may precede anything above its last buffered one.
-        let unfinished = self.streams.iter().filter(|it| it.reader.count_remaining_entries() > 0);
+        let unfinished = self.streams.iter().filter(|it| !it.reader.is_finished());
         let limit = unfinished.filter_map(|it| Some(it.buffer.back()?.0)).min();
         let mut page = Vec::new();
         for BufferedStream { buffer, .. } in &mut self.streams {
@@ -108,8 +116,8 @@ impl MemberReader {
 
     /// Divides the bytes that the completely read streams do not hold among the others.
     fn compute_page_bytes(&self) -> usize {
-        let (finished, unfinished): (Vec<_>, Vec<_>) = (self.streams.iter())
-            .partition(|it| !it.buffer.is_empty() && it.reader.count_remaining_entries() == 0);
+        let (finished, unfinished): (Vec<_>, Vec<_>) =
+            (self.streams.iter()).partition(|it| !it.buffer.is_empty() && it.reader.is_finished());
         let held_bytes = finished.iter().map(|it| it.count_buffered_bytes()).sum();
         (TOTAL_PAGE_BYTES.saturating_sub(held_bytes) / unfinished.len().max(1)).max(MIN_PAGE_BYTES)
     }
@@ -155,6 +163,6 @@ impl MemberReader {
     /// Known after the first page.
     pub fn count_remaining_entries(&self) -> u64 {
         let streams = self.streams.iter();
-        streams.map(|it| it.reader.count_remaining_entries() + it.buffer.len() as u64).sum()
+        streams.map(|it| it.reader.pager.count_remaining_items() + it.buffer.len() as u64).sum()
     }
 }

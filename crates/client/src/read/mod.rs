@@ -1,23 +1,37 @@
 //! Verified reads. Every answer is proved, confirmed by enough nodes, or refused.
+//!
+//! A *reader* finds the ranges of indexes that its answer consists of. The [`pager`] reads them, and takes
+//! each page through the steps of a [`query::Query`].
+//!
+//! | Query | Index | Readers | Where their ranges come from |
+//! |---|---|---|---|
+//! | [`leaf_query`] | Position | [`Reader`] | The highest certificate of a quorum, or [`times`] |
+//! | [`entry_query`] | Sequence number | [`ReceiptReader`], [`MemberReader`] | [`stream_head`], or [`sequence_search`] |
 
-mod follower_lag;
-pub(crate) mod hidden_leaves;
-mod leaves;
+mod entry_query;
+mod leaf_query;
+mod leaf_reader;
 mod lines;
 mod member_reader;
-pub(crate) mod page_limit;
-pub(crate) mod quorum_rounds;
+mod page_limit;
+mod pager;
+mod query;
 mod receipt_reader;
-pub(crate) mod receipt_times;
-pub(crate) mod short_pages;
-pub(crate) mod stream;
+mod receipt_times;
+mod sequence_search;
+mod short_pages;
 mod stream_head;
+mod streams;
 mod time_bound;
 mod times;
 
-pub use self::leaves::{Leaf, Page, Reader};
+pub(crate) use self::entry_query::{CertificateChoice, get_requested_count};
+pub use self::leaf_query::{Leaf, Page};
+pub use self::leaf_reader::Reader;
 pub use self::lines::{CheckpointLine, format_leaves};
 pub use self::member_reader::MemberReader;
+pub(crate) use self::page_limit::PageByteLimit;
 pub use self::receipt_reader::ReceiptReader;
+pub(crate) use self::short_pages::is_short_page;
 pub use self::time_bound::TimeBound;
 pub use self::times::TimeRange;

@@ -6,14 +6,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use nuvale_flow::{StreamQuery, get_queue_cost};
-use nuvale_types::{NodeId, Position};
+use nuvale_types::NodeId;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::entry_query::CertificateChoice;
 use super::short_pages::is_short_page;
-use super::stream::CertificateChoice;
 use crate::client::Node;
 use crate::clock::read_time;
+use crate::confirmation_state::ReachabilityProbe;
 use crate::{Client, CommittedEntry, NodeError};
 
 /// A certificate is this close to its entry's block time, unless an outage interrupted the append.
@@ -26,15 +27,6 @@ const MAX_COPIED_BYTES: usize = 64 << 10;
 
 /// Nodes that are only slow to send a page answer a probe within this time.
 const MIN_SILENCE_DURATION: Duration = Duration::from_secs(1);
-
-/// Waits for silent nodes in the background, so that each page of receipts need not.
-#[derive(Clone)]
-pub(crate) struct ReachabilityProbe {
-    started_at: Instant,
-    is_in_use: Arc<AtomicBool>,
-    /// Closed when the probe ends.
-    end: watch::Receiver<()>,
-}
 
 impl Client {
     /// Gives `entries`, which `origin` sent, certificates that are close to their block times or as early
@@ -55,8 +47,9 @@ impl Client {
             let prefers_copies = (entries.len() as u64) < requested_count
                 || entries.iter().map(|entry| get_queue_cost(&entry.payload)).sum::<usize>()
                     < MAX_COPIED_BYTES;
+            let is_unavailable = self.0.confirmation.lock().is_unavailable;
             if prefers_copies && is_short_page(entries.len(), payload_bytes)
-                || self.0.is_confirmation_unavailable.load(Ordering::Relaxed)
+                || is_unavailable
                 || !self.are_certificates_timely(entries).await
             {
                 self.adopt_earlier_certificates(origin, entries).await;
@@ -70,7 +63,9 @@ impl Client {
 
     /// Whether a probe has been waiting for `max_faulty` further nodes since [`MIN_SILENCE_DURATION`] ago.
     async fn are_other_nodes_silent(&self) -> bool {
-        let Some(mut probe) = self.0.reachability_probe.lock().clone() else { return false };
+        let Some(mut probe) = self.0.confirmation.lock().reachability_probe.clone() else {
+            return false;
+        };
         probe.is_in_use.store(true, Ordering::Relaxed);
         let deadline = probe.started_at + MIN_SILENCE_DURATION.min(self.0.options.timeout / 8);
         timeout_at(deadline, probe.end.changed()).await.is_err() && probe.end.has_changed().is_ok()
@@ -78,7 +73,7 @@ impl Client {
 
     /// The probe ends when enough nodes answer, or when the client reads no more receipts.
     fn start_reachability_probe(&self, origin: NodeId) {
-        let mut current = self.0.reachability_probe.lock();
+        let current = &mut self.0.confirmation.lock().reachability_probe;
         if current.as_ref().is_some_and(|probe| probe.end.has_changed().is_ok()) {
             return;
         }
@@ -93,15 +88,8 @@ impl Client {
             let _end_sender = end_sender;
             while is_in_use.swap(false, Ordering::Relaxed) {
                 let deadline = Instant::now() + MAX_CONFIRMATION_DURATION;
-                let mut node_ids = Vec::new();
-                let record_answer = |node_id, _| {
-                    node_ids.push(node_id);
-                    node_ids.clone()
-                };
-                let read = |node: Node| node.read(Position(0), 0, 0);
-                let required_count = client.count_required_confirmations(origin);
                 let request =
-                    client.collect_confirmations(Some(origin), required_count, read, record_answer);
+                    client.collect_answers(Some(origin), Node::fetch_newest_certificate, |_, _| {});
                 // An attempt that fails early leaves the next page to ask the nodes itself.
                 if timeout_at(deadline, request).await.is_ok() {
                     return;
@@ -145,7 +133,6 @@ impl Client {
                 false => Ok(page),
             }
         };
-        let mut node_ids = Vec::new();
         let record_page = |node_id, page: Vec<CommittedEntry>| {
             self.inspect_stream_page(node_id, &page, max_count, CertificateChoice::Earliest);
             let is_shorter = page.len() < entries.len();
@@ -164,18 +151,15 @@ impl Client {
                     self.0.router.record_slow_node(node_id, read_time());
                 }
             }
-            node_ids.push(node_id);
-            node_ids.clone()
         };
-        let required_count = self.count_required_confirmations(origin);
-        let confirm = self.collect_confirmations(Some(origin), required_count, read, record_page);
+        let confirm = self.collect_answers(Some(origin), read, record_page);
         let mut pending_receiver = pending_ids.subscribe();
         let is_confirmed = tokio::select! {
             biased;
             result = confirm => result.is_ok(),
             _ = pending_receiver.wait_for(BTreeSet::is_empty) => false,
         };
-        self.0.is_confirmation_unavailable.store(!is_confirmed, Ordering::Relaxed);
+        self.0.confirmation.lock().is_unavailable = !is_confirmed;
     }
 }
 

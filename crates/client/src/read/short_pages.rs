@@ -8,7 +8,7 @@ use std::sync::Arc;
 use nuvale_types::NodeId;
 use nuvale_types::limits::MAX_READ_LEAVES;
 
-use super::stream::CertificateChoice;
+use super::entry_query::CertificateChoice;
 use crate::clock::read_time;
 use crate::{Client, CommittedEntry};
 

@@ -7,13 +7,15 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
+use nuvale_api::proto::ReadStreamResponse;
 use nuvale_flow::StreamQuery;
+use nuvale_types::encoding::decode;
 use nuvale_types::{StreamHead, StreamKey};
 
-use super::quorum_rounds::QuorumAccess;
-use super::stream::CertificateChoice;
+use super::entry_query::CertificateChoice;
 use crate::client::Node;
-use crate::{Client, Error, NodeError};
+use crate::quorum::QuorumAccess;
+use crate::{Client, Error, NodeError, TrustedCheckpoint};
 
 /// How long an append waits for a quorum whose answer it does not need.
 const OPTIONAL_QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
@@ -146,16 +148,9 @@ impl Client {
         let read = |node: Node| node.read_short_head(stream, min_size);
         let read_with_origin = |node: Node| async move { Ok((node.id, read(node).await?)) };
         let (origin, answer) = self.retry_for_stream(stream.stream_id, read_with_origin).await?;
-        let (mut answers, mut node_ids) = (vec![answer], Vec::new());
-        let record_answer = |node_id, answer| {
-            answers.push(answer);
-            node_ids.push(node_id);
-            node_ids.clone()
-        };
-        let epoch = self.cluster().get_committee().epoch();
-        let required_count = self.count_required_confirmations(origin);
+        let (mut answers, epoch) = (vec![answer], self.cluster().get_committee().epoch());
         let result =
-            self.collect_confirmations(Some(origin), required_count, read, record_answer).await;
+            self.collect_answers(Some(origin), read, |_, answer| answers.push(answer)).await;
         // A client that only appends has no further use for them.
         self.0
             .connections
@@ -187,18 +182,41 @@ impl Node {
         Node { max_payload_bytes, ..self }.read_head(stream, min_size).await
     }
 
-    async fn read_head(self, stream: StreamKey, min_size: u64) -> Result<HeadAnswer, NodeError> {
-        let page = self.read_stream_page(
-            stream,
-            StreamQuery::LastEntry,
-            CertificateChoice::Newest,
-            min_size,
-        );
-        let (entries, claimed_head) = page.await?;
-        let proved_head = entries.last().map_or(StreamHead::EMPTY, |entry| entry.get_next_head());
-        Ok(HeadAnswer {
-            head: claimed_head.unwrap_or(proved_head),
-            is_proved: claimed_head.is_none(),
+    async fn read_head(
+        mut self,
+        stream: StreamKey,
+        min_size: u64,
+    ) -> Result<HeadAnswer, NodeError> {
+        let (known, query) = (self.client.get_trusted_checkpoint(), StreamQuery::LastEntry);
+        let response =
+            self.fetch_entries(&known, min_size, stream, query, CertificateChoice::Newest).await?;
+        if response.head.is_some() {
+            let head = self.verify_claimed_head(&known, min_size, response).await?;
+            return Ok(HeadAnswer { head, is_proved: false });
+        }
+        let entries = self.verify_entries(&known, min_size, stream, query, response).await?;
+        let head = entries.last().map_or(StreamHead::EMPTY, |entry| entry.get_next_head());
+        Ok(HeadAnswer { head, is_proved: true })
+    }
+
+    /// Verifies the prefix of a `response` that has a `head`. That head has no proof.
+    pub(super) async fn verify_claimed_head(
+        &self,
+        known: &TrustedCheckpoint,
+        min_size: u64,
+        response: ReadStreamResponse,
+    ) -> Result<StreamHead, NodeError> {
+        if response.prefix.is_some() {
+            let base = known.get_proof_base(response.omits_consistency_proof);
+            self.verify_prefix(response.prefix, &base, min_size.max(known.checkpoint.size)).await?;
+        } else if self.client.is_pinned() {
+            // Neither a certificate nor a quorum reveals the current limits to its writer.
+            Box::pin(self.clone().fetch_epochs()).await?;
+        }
+        let head = response.head.unwrap_or_default();
+        Ok(StreamHead {
+            next_sequence: head.next_sequence,
+            last_leaf_hash: decode(&head.last_leaf_hash)?,
         })
     }
 }

@@ -8,7 +8,7 @@ use jiff::Timestamp;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 
-use crate::TimeRange;
+use super::times::TimeRange;
 
 impl TimeRange {
     pub fn from_bounds(since: Option<TimeBound>, until: Option<TimeBound>) -> anyhow::Result<Self> {

@@ -9,15 +9,13 @@ use std::time::{Duration, SystemTime};
 use nuvale_api::proto;
 use nuvale_flow::limits::CATCH_UP_WAIT;
 use nuvale_types::limits::MAX_READ_LEAVES;
-use nuvale_types::{BlockTime, NodeId, Position, Receipt, StreamKey};
+use nuvale_types::{BlockTime, Position, Receipt, StreamKey};
 
 use crate::client::Node;
 use crate::{Client, Error, NodeError};
 
 /// A read waits for a range that ends this soon, which has ended by another machine's clock.
 const MAX_END_WAIT: Duration = Duration::from_secs(5);
-/// After this long without agreement, the client looks for a newer epoch.
-const EPOCH_SEARCH_DELAY: Duration = Duration::from_secs(1);
 /// A request for block times has positions within `MAX_READ_LEAVES` of each other, or else this many,
 /// each of which may cost the node a search.
 const MAX_SPARSE_POSITIONS: usize = 512;
@@ -177,53 +175,5 @@ impl Client {
                 .ok_or_else(|| NodeError::from_violation("a block is missing"))
         };
         self.ask_until_agreement(ask_node).await
-    }
-
-    /// Returns the first answer that `max_faulty + 1` voting nodes have given.
-    async fn ask_until_agreement<T: PartialEq, Attempt: Future<Output = Result<T, NodeError>>>(
-        &self,
-        attempt: impl Fn(Node) -> Attempt,
-    ) -> Result<T, Error> {
-        loop {
-            let epoch = self.cluster().get_committee().epoch();
-            let has_epoch_ended = || self.cluster().get_committee().epoch() > epoch;
-            // These answers have no certificate, which would reveal that the known voters have changed.
-            let wait_for_new_epoch = async {
-                tokio::time::sleep(EPOCH_SEARCH_DELAY.min(self.0.options.timeout / 4)).await;
-                Box::pin(self.fetch_epochs_from_reachable_nodes()).await;
-                self.close_surplus_channels_later();
-                if !has_epoch_ended() {
-                    std::future::pending::<()>().await;
-                }
-            };
-            tokio::select! {
-                result = self.collect_equal_answers(&attempt) => match result {
-                    Err(error) if has_epoch_ended() && !matches!(error, Error::Fork(_)) => {}
-                    result => return result,
-                },
-                () = wait_for_new_epoch => {}
-            }
-        }
-    }
-
-    async fn collect_equal_answers<T: PartialEq, Attempt: Future<Output = Result<T, NodeError>>>(
-        &self,
-        attempt: impl Fn(Node) -> Attempt,
-    ) -> Result<T, Error> {
-        let required_count = self.cluster().get_committee().quorums().max_faulty + 1;
-        let mut answers = Vec::<(NodeId, T)>::new();
-        let record_answer = |node_id, answer| {
-            let equal = answers.iter().filter(|(_, other)| *other == answer);
-            let node_ids = equal.map(|(id, _)| *id).chain([node_id]).collect();
-            answers.push((node_id, answer));
-            node_ids
-        };
-        self.collect_confirmations(None, required_count, attempt, record_answer).await?;
-        let (_, answer) = answers.pop().expect("required_count is above 0");
-        for (node_id, _) in answers.iter().filter(|(_, other)| *other != answer) {
-            tracing::warn!(%node_id, "the node's block times differ from the others'");
-            self.cluster().count_verification_error();
-        }
-        Ok(answer)
     }
 }

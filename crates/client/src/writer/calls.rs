@@ -16,7 +16,7 @@ use super::call::Call;
 use super::event_loop::TaskHandle;
 use crate::client::Node;
 use crate::committed::StreamProof;
-use crate::read::stream::{CertificateChoice, get_requested_count};
+use crate::read::{CertificateChoice, get_requested_count};
 use crate::{Client, NodeError};
 
 /// A query counts as stalled once its node has been silent for one part in this many of the timeout.

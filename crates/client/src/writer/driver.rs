@@ -8,7 +8,7 @@ use nuvale_flow::limits::{BACKGROUND_TIMEOUT, MAX_BACKGROUND_REQUESTS};
 use nuvale_flow::{
     CallId, EntryError, QueuedEntry, Timestamp, Writer, WriterAction, WriterOptions, get_queue_cost,
 };
-use nuvale_types::{NodeId, Position, StreamHead, StreamKey};
+use nuvale_types::{NodeId, StreamHead, StreamKey};
 use tokio::runtime::Handle;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::timeout;
@@ -21,9 +21,7 @@ use super::sealer::Signer;
 use crate::client::Node;
 use crate::clock::{convert_to_instant, read_time};
 use crate::committed::StreamProof;
-use crate::read::page_limit::PageByteLimit;
-use crate::read::short_pages::is_short_page;
-use crate::read::stream::{CertificateChoice, get_requested_count};
+use crate::read::{CertificateChoice, PageByteLimit, get_requested_count, is_short_page};
 use crate::{AppendError, Client, Completion, Error, NodeError, Rejection, StreamOptions};
 
 /// How often a busy writer looks for a fork that another task has found.
@@ -273,7 +271,7 @@ impl Driver {
             NodeError::Fork(_) => self.writer.handle_permanent_error(),
             // A proof also fails if the node is on another branch of a fork, which a read detects.
             NodeError::Invalid(_) => self.spawn_request(node_id, |node| async {
-                if let Err(error) = node.read(Position(0), 0, 0).await {
+                if let Err(error) = node.fetch_newest_certificate().await {
                     tracing::debug!(%error, "a read after an invalid response failed");
                 }
                 Ok(())

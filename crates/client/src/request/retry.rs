@@ -1,9 +1,5 @@
 //! Runs the attempts of a `nuvale_flow::Request`.
 
-mod epochs;
-mod key_refusals;
-mod quorum;
-
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -19,7 +15,7 @@ use tokio::time::timeout_at;
 
 use crate::client::Node;
 use crate::clock::{convert_to_instant, read_time};
-use crate::receive_meter::SilenceTimer;
+use crate::connection::SilenceTimer;
 use crate::{Client, Error, NodeError};
 
 impl Client {

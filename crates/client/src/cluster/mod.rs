@@ -1,5 +1,8 @@
 //! What all clients of one ledger in one process share.
 
+mod certificate_cache;
+mod quorum_rounds;
+
 use std::io::ErrorKind::{
     Interrupted, NotFound, PermissionDenied, ReadOnlyFilesystem, ResourceBusy,
 };
@@ -22,9 +25,10 @@ use nuvale_types::{
 };
 use parking_lot::{Mutex, RwLock};
 
-use crate::certificate_cache::CertificateCache;
+use self::certificate_cache::CertificateCache;
+use self::quorum_rounds::QuorumRounds;
+pub(crate) use self::quorum_rounds::Round;
 use crate::parallel::run_on_new_thread;
-use crate::read::quorum_rounds::QuorumRounds;
 
 /// How often a cluster in use checks whether its epoch file has changed.
 const EPOCH_FILE_POLL_INTERVAL: Duration = Duration::from_millis(250);

@@ -20,16 +20,49 @@ mod tests;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl Client {
-    /// How many further nodes make an honest one certain.
-    pub(crate) fn count_required_confirmations(&self, origin: NodeId) -> usize {
-        let committee = self.cluster().get_committee();
+    /// Like [`Client::collect_answers`], and starts again if a new epoch may have removed the nodes that it asked.
+    pub(crate) async fn confirm_with_other_nodes<
+        T,
+        Attempt: Future<Output = Result<T, NodeError>>,
+    >(
+        &self,
+        origin: NodeId,
+        attempt: impl Fn(Node) -> Attempt,
+        mut record_answer: impl FnMut(NodeId, T),
+    ) -> Result<(), Error> {
+        loop {
+            let epoch = self.cluster().get_committee().epoch();
+            match self.collect_answers(Some(origin), &attempt, &mut record_answer).await {
+                Err(error @ Error::Fork(_)) => return Err(error),
+                Err(_) if self.cluster().get_committee().epoch() > epoch => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Records answers until `max_faulty + 1` voting nodes have answered, so that one of them is honest.
+    /// `origin` has answered already.
+    pub(crate) async fn collect_answers<T, Attempt: Future<Output = Result<T, NodeError>>>(
+        &self,
+        origin: Option<NodeId>,
+        attempt: impl Fn(Node) -> Attempt,
+        mut record_answer: impl FnMut(NodeId, T),
+    ) -> Result<(), Error> {
+        let (committee, mut node_ids) = (self.cluster().get_committee(), Vec::new());
         // `max_faulty` bounds the faults of the voting nodes alone.
-        committee.quorums().max_faulty + usize::from(committee.get_voter(origin).is_err())
+        let has_voter_answered = origin.is_some_and(|origin| committee.get_voter(origin).is_ok());
+        let required_count = committee.quorums().max_faulty + usize::from(!has_voter_answered);
+        let record_answer = |node_id, answer| {
+            record_answer(node_id, answer);
+            node_ids.push(node_id);
+            node_ids.clone()
+        };
+        self.collect_confirmations(origin, required_count, attempt, record_answer).await
     }
 
     /// Asks voting nodes other than `origin` until `required_count` of them agree. `record_answer`
     /// returns all nodes that agree with the new answer.
-    pub(crate) async fn collect_confirmations<T, Attempt: Future<Output = Result<T, NodeError>>>(
+    pub(super) async fn collect_confirmations<T, Attempt: Future<Output = Result<T, NodeError>>>(
         &self,
         origin: Option<NodeId>,
         required_count: usize,

@@ -12,7 +12,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Whether a node of an earlier epoch may not know the key. Every node refuses most requests of a host key.
-    pub(super) fn may_key_be_new(&self) -> bool {
+    pub(crate) fn may_key_be_new(&self) -> bool {
         let epochs = self.cluster().get_epochs();
         if epochs.current().is_key_listed(&self.0.public_key) && self.find_role().is_none() {
             return false;
@@ -23,7 +23,7 @@ impl Client {
     }
 
     /// Completes only if a quorum of the newest known epoch refuses the key.
-    pub(super) async fn wait_for_key_refusal(&self) -> Error {
+    pub(crate) async fn wait_for_key_refusal(&self) -> Error {
         loop {
             let committee = self.cluster().get_committee();
             let voters = committee.configuration().nodes.iter();

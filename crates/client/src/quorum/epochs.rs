@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use nuvale_api::proto::GetStatusRequest;
-use nuvale_types::Position;
 
 use crate::client::Node;
 use crate::{Client, Error, NodeError};
@@ -48,14 +47,8 @@ impl Client {
             }
         };
         loop {
-            let (committee, mut node_ids) = (self.cluster().get_committee(), Vec::new());
-            let record_answer = |node_id, ()| {
-                node_ids.push(node_id);
-                node_ids.clone()
-            };
-            let required_count = committee.quorums().max_faulty + 1;
-            let result =
-                self.collect_confirmations(None, required_count, fetch, record_answer).await;
+            let committee = self.cluster().get_committee();
+            let result = self.collect_answers(None, fetch, |_, ()| {}).await;
             if self.cluster().get_committee().epoch() == committee.epoch() {
                 return result;
             }
@@ -89,7 +82,7 @@ impl Client {
             node.clone().fetch_epochs().await?;
             // Even a recovering node sends proofs. Its lack of one counts only after its read barrier.
             if node.awaits_validated_blocks && !is_sufficient() {
-                node.read(Position(0), 0, 0).await?;
+                node.fetch_newest_certificate().await?;
             }
             Ok(())
         };

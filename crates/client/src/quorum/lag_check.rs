@@ -4,9 +4,10 @@
 //! it and `max_faulty` others one is honest. Its certificate raises the highest checkpoint, which every later
 //! page must extend.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use nuvale_types::{NodeId, Position};
+use nuvale_types::NodeId;
+use tokio::time::Instant;
 
 use crate::Client;
 use crate::client::Node;
@@ -14,7 +15,7 @@ use crate::client::Node;
 const LAG_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Client {
-    /// Call it when `origin` has answered a long poll. It asks the other nodes in the background, at most
+    /// Call it when `origin` has answered a long poll, or let it time out. It asks the other nodes in the background, at most
     /// once per [`LAG_CHECK_INTERVAL`], and not in the first.
     pub(crate) fn start_lag_check(&self, origin: NodeId) {
         let (mut state, now) = (self.0.confirmation.lock(), Instant::now());
@@ -24,14 +25,7 @@ impl Client {
         state.last_lag_check_time = Some(now);
         let client = self.clone();
         tokio::spawn(async move {
-            let mut node_ids = Vec::new();
-            let record_answer = |node_id, _| {
-                node_ids.push(node_id);
-                node_ids.clone()
-            };
-            let read = |node: Node| node.read(Position(0), 0, 0);
-            let required_count = client.count_required_confirmations(origin);
-            client.collect_confirmations(Some(origin), required_count, read, record_answer).await
+            client.collect_answers(Some(origin), Node::fetch_newest_certificate, |_, _| {}).await
         });
     }
 }

@@ -1,6 +1,9 @@
 //! Mutual TLS connections: per client and node a lazy one for gRPC and one for framed reads, and
 //! one per framed `Append` call.
 
+mod read_channel;
+mod receive_meter;
+
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,7 +17,7 @@ use nuvale_api::no_signal::NoSignalStream;
 use nuvale_api::proto::ledger_client::LedgerClient;
 use nuvale_api::resolver::{connect_to_any, resolve_address};
 use nuvale_api::{MAX_MESSAGE_BYTES, tls};
-use nuvale_types::{NodeId, NodeIdentity, SigningKey};
+use nuvale_types::{Committee, NodeId, NodeIdentity, SigningKey};
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -22,10 +25,10 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tonic::transport::{Channel, Endpoint};
 
-use crate::client::Node;
-use crate::read_channel::ReadChannel;
-use crate::receive_meter::{ReceiveMeter, SilenceTimer};
-use crate::{Client, NodeError};
+use self::read_channel::ReadChannel;
+use self::receive_meter::ReceiveMeter;
+pub(crate) use self::receive_meter::SilenceTimer;
+use crate::NodeError;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Keeps firewalls from dropping the connection of an idle writer.
@@ -38,7 +41,6 @@ const MAX_FRAME_BYTES: u32 = 1 << 20;
 const MAX_FRAMED_CALLS: usize = 8;
 /// A caller that keeps asking a quorum keeps its read channels.
 const MIN_IDLE_DURATION: Duration = Duration::from_millis(250);
-const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
 /// Rustls reads 4 KiB at a time. The buffer turns that into fewer system calls.
 const SOCKET_BUFFER_BYTES: usize = 16 << 10;
 
@@ -87,6 +89,29 @@ impl Default for ConnectionPool {
 }
 
 impl ConnectionPool {
+    /// Returns `None` if the call must use gRPC. The permit must live as long as the connection. The call outlives
+    /// the pooled gRPC connection and must not keep it open, so it gets a lazy one of its own.
+    pub async fn connect_for_append(
+        &self,
+        node_id: NodeId,
+        committee: &Committee,
+        key: &SigningKey,
+    ) -> Result<Option<(Connection, OwnedSemaphorePermit, Rpc)>, NodeError> {
+        if let Ok(permit) = self.framed_call_permits.clone().try_acquire_owned()
+            && let Some(node) = committee.find_node(node_id)
+            && let Some(connection) = connect_framed(node, key, FRAMED_APPEND_PROTOCOL).await?
+        {
+            let rpc = build_connection(node, key, self.get_meter(node_id), SilenceTimer::default());
+            return Ok(Some((connection, permit, rpc)));
+        }
+        self.grpc_append_nodes.lock().insert(node_id);
+        Ok(None)
+    }
+
+    pub fn try_acquire_cleanup_permit(&self) -> Option<OwnedSemaphorePermit> {
+        self.cleanup_permit.clone().try_acquire_owned().ok()
+    }
+
     pub fn get_meter(&self, node_id: NodeId) -> ReceiveMeter {
         self.meters.lock().entry(node_id).or_default().clone()
     }
@@ -155,7 +180,7 @@ impl ConnectionPool {
 
     /// Also closes the gRPC connections to their nodes. Returns whether at most `kept_count` channels remain,
     /// and then closes all gRPC connections that writers do not share.
-    fn close_idle_channels(&self, kept_count: usize) -> bool {
+    pub fn close_idle_channels(&self, kept_count: usize) -> bool {
         let (mut channels, now) = (self.read_channels.lock(), Instant::now());
         while channels.len() > kept_count && close_idle_channel(&mut channels, now) {}
         let is_complete = channels.len() <= kept_count;
@@ -215,64 +240,6 @@ fn close_idle_channel(channels: &mut HashMap<NodeId, PooledChannel>, now: Instan
     let idle = channels.values().filter(|pooled| pooled.is_idle(now));
     let node_id = idle.min_by_key(|pooled| pooled.used_at).map(|pooled| pooled.node.id);
     node_id.and_then(|node_id| channels.remove(&node_id)).is_some()
-}
-
-impl Client {
-    /// After a request to every node. A client that only appends makes no later read, which would
-    /// close those channels.
-    pub(crate) fn close_surplus_channels_later(&self) {
-        let Ok(permit) = self.0.connections.cleanup_permit.clone().try_acquire_owned() else {
-            return;
-        };
-        let state = Arc::downgrade(&self.0);
-        let kept_count = 1 + self.cluster().get_committee().quorums().max_faulty;
-        tokio::spawn(async move {
-            let _permit = permit;
-            tokio::time::sleep(CLEANUP_INTERVAL).await;
-            while state.upgrade().is_some_and(|it| !it.connections.close_idle_channels(kept_count))
-            {
-                tokio::time::sleep(CLEANUP_INTERVAL).await;
-            }
-        });
-    }
-}
-
-impl Node {
-    /// Times a TCP handshake, which the node's kernel answers whatever its load. A failure only
-    /// leaves the node without a sample.
-    pub(crate) async fn measure_round_trip(self) -> Result<(), NodeError> {
-        let committee = self.client.cluster().get_committee();
-        if let Some(node) = committee.find_node(self.id)
-            && let Ok(addresses) = resolve_address(&node.client_address).await
-        {
-            let started_at = Instant::now();
-            if connect_to_any(&addresses).await.is_ok() {
-                self.client.cluster().health().record_round_trip(self.id, started_at.elapsed());
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns `None` if the call must use gRPC. The permit must live as long as the connection.
-    pub(crate) async fn connect_for_append(
-        &mut self,
-    ) -> Result<Option<(Connection, OwnedSemaphorePermit)>, NodeError> {
-        let (state, committee) = (&self.client.0, self.client.cluster().get_committee());
-        let permit = state.connections.framed_call_permits.clone().try_acquire_owned().ok();
-        let Some((permit, node)) = permit.zip(committee.find_node(self.id)) else {
-            state.connections.grpc_append_nodes.lock().insert(self.id);
-            return Ok(None);
-        };
-        let connection = connect_framed(node, &state.key, FRAMED_APPEND_PROTOCOL).await?;
-        if connection.is_none() {
-            state.connections.grpc_append_nodes.lock().insert(self.id);
-        } else {
-            // The call outlives the pooled gRPC connection, and must not keep it open. This one is lazy.
-            let meter = state.connections.get_meter(self.id);
-            self.rpc = build_connection(node, &state.key, meter, SilenceTimer::default());
-        }
-        Ok(connection.map(|connection| (connection, permit)))
-    }
 }
 
 /// Resolves to `None` if the node lacks `protocol`.

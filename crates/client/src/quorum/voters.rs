@@ -1,12 +1,13 @@
 //! Answers that have no proof. A certificate shows that a prefix is committed, and not that it is the newest.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use nuvale_flow::get_max_transfer_duration;
 use nuvale_flow::limits::CATCH_UP_WAIT;
-use nuvale_types::{Committee, NodeId};
+use nuvale_types::{Committee, NodeId, VerifiedCertificate};
 
 use crate::client::Node;
 use crate::clock::read_time;
@@ -14,6 +15,7 @@ use crate::{Client, Error, NodeError};
 
 /// How long a voter may be silent on an existing connection before it is asked on a new one too.
 const RECONNECT_DELAY: Duration = Duration::from_secs(2);
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
 const TRANSFER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Client {
@@ -46,9 +48,39 @@ impl Client {
             Box::pin(self.fetch_epochs_from_reachable_nodes()).await;
             std::future::pending().await
         };
+        let collect_answers = async {
+            match self.retry(&attempt).await? {
+                answer if is_conclusive(&answer) => Ok(vec![answer]),
+                _ => self.ask_newest_voters(&attempt, is_conclusive).await,
+            }
+        };
         tokio::select! {
-            result = self.ask_node_then_quorum(&attempt, &attempt, is_conclusive) => result,
+            result = collect_answers => result,
             never = search_epochs => never,
+        }
+    }
+
+    /// The highest certificate of a quorum, or the first that commits `sufficient_size` leaves.
+    pub(crate) async fn fetch_highest_certificate(
+        &self,
+        sufficient_size: u64,
+    ) -> Result<VerifiedCertificate, Error> {
+        let get_size = |certificate: &VerifiedCertificate| certificate.checkpoint().size;
+        let is_sufficient = |certificate: &_| get_size(certificate) >= sufficient_size;
+        let certificates =
+            self.read_from_quorum(Node::fetch_newest_certificate, is_sufficient).await?;
+        Ok(certificates.into_iter().max_by_key(get_size).expect("a quorum has answered"))
+    }
+
+    /// Like [`Client::read_from_voters`], unless the answer of the client's own node is conclusive.
+    pub(crate) async fn read_from_quorum<T, Attempt: Future<Output = Result<T, NodeError>>>(
+        &self,
+        read: impl Fn(Node) -> Attempt,
+        is_conclusive: impl Fn(&T) -> bool,
+    ) -> Result<Vec<T>, Error> {
+        match self.retry(&read).await? {
+            answer if is_conclusive(&answer) => Ok(vec![answer]),
+            _ => self.read_from_voters(read, is_conclusive).await,
         }
     }
 
@@ -58,7 +90,7 @@ impl Client {
     /// Committed prefixes alone do not ensure that: during a leader change, the nodes that hold the
     /// newest certificate may all be silent. One of its honest voters is in every quorum, though, and
     /// answers only after its read barrier.
-    pub(crate) async fn read_from_quorum<T, Attempt: Future<Output = Result<T, NodeError>>>(
+    pub(crate) async fn read_from_voters<T, Attempt: Future<Output = Result<T, NodeError>>>(
         &self,
         read: impl Fn(Node) -> Attempt,
         is_conclusive: impl Fn(&T) -> bool,
@@ -83,26 +115,17 @@ impl Client {
                 Some(answer) = committed => Ok(answer),
             }
         };
-        self.ask_node_then_quorum(read, read_after_barrier, is_conclusive).await
+        self.ask_newest_voters(read_after_barrier, is_conclusive).await
     }
 
-    async fn ask_node_then_quorum<T, First, Later>(
+    async fn ask_newest_voters<T, Attempt: Future<Output = Result<T, NodeError>>>(
         &self,
-        first_attempt: impl Fn(Node) -> First,
-        later_attempt: impl Fn(Node) -> Later,
+        attempt: impl Fn(Node) -> Attempt,
         is_conclusive: impl Fn(&T) -> bool,
-    ) -> Result<Vec<T>, Error>
-    where
-        First: Future<Output = Result<T, NodeError>>,
-        Later: Future<Output = Result<T, NodeError>>,
-    {
-        let first_answer = self.retry(first_attempt).await?;
-        if is_conclusive(&first_answer) {
-            return Ok(vec![first_answer]);
-        }
+    ) -> Result<Vec<T>, Error> {
         loop {
             let committee = self.cluster().get_committee();
-            let answers = self.ask_voters(&committee, &later_attempt, &is_conclusive).await;
+            let answers = self.ask_voters(&committee, &attempt, &is_conclusive).await;
             self.close_surplus_channels_later();
             if let Some(answers) = answers? {
                 return Ok(answers);
@@ -165,5 +188,23 @@ impl Client {
             }
         }
         Ok(Some(answers))
+    }
+
+    /// After a request to every node. A client that only appends makes no later read, which would
+    /// close those channels.
+    pub(super) fn close_surplus_channels_later(&self) {
+        let Some(permit) = self.0.connections.try_acquire_cleanup_permit() else {
+            return;
+        };
+        let state = Arc::downgrade(&self.0);
+        let kept_count = 1 + self.cluster().get_committee().quorums().max_faulty;
+        tokio::spawn(async move {
+            let _permit = permit;
+            tokio::time::sleep(CLEANUP_INTERVAL).await;
+            while state.upgrade().is_some_and(|it| !it.connections.close_idle_channels(kept_count))
+            {
+                tokio::time::sleep(CLEANUP_INTERVAL).await;
+            }
+        });
     }
 }

@@ -3,28 +3,16 @@
 //! A connection belongs to one key, so each client that asks a quorum connects to every voter. The size
 //! that a quorum reports is the same for all keys.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::MutexGuard;
 
+use crate::cluster::Round;
 use crate::{Client, Error};
 
 /// The longest wait for another request's query, whose client may be stalled or have a revoked key.
 const MAX_WAIT: Duration = Duration::from_secs(2);
-
-#[derive(Default)]
-pub(crate) struct QuorumRounds {
-    started_count: AtomicU64,
-    /// Locked while a request asks a quorum.
-    last_round: Mutex<Option<Round>>,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct Round {
-    index: u64,
-    size: u64,
-}
 
 pub(crate) enum QuorumAccess<'cluster> {
     /// The caller asks a quorum itself. Other requests wait while it holds the guard.

@@ -1,15 +1,46 @@
-//! Sends one read or request for a proof to a node: framed, or through gRPC if the node lacks that.
+//! Reaches one node: with framed messages, or through gRPC if the node lacks those.
+
+use std::time::Instant;
 
 use nuvale_api::framing::{Answer, Query};
 use nuvale_api::proto::{
     GetProofResponse, ListStreamsRequest, ListStreamsResponse, ReadRequest, ReadResponse,
     ReadStreamRequest, ReadStreamResponse,
 };
+use nuvale_api::resolver::{connect_to_any, resolve_address};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::NodeError;
 use crate::client::Node;
+use crate::connection::Connection;
 
 impl Node {
+    /// Times a TCP handshake, which the node's kernel answers whatever its load. A failure only
+    /// leaves the node without a sample.
+    pub(crate) async fn measure_round_trip(self) -> Result<(), NodeError> {
+        let committee = self.client.cluster().get_committee();
+        if let Some(node) = committee.find_node(self.id)
+            && let Ok(addresses) = resolve_address(&node.client_address).await
+        {
+            let started_at = Instant::now();
+            if connect_to_any(&addresses).await.is_ok() {
+                self.client.cluster().health().record_round_trip(self.id, started_at.elapsed());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the call must use gRPC. The permit must live as long as the connection.
+    pub(crate) async fn connect_for_append(
+        &mut self,
+    ) -> Result<Option<(Connection, OwnedSemaphorePermit)>, NodeError> {
+        let (state, committee) = (&self.client.0, self.client.cluster().get_committee());
+        let connection = state.connections.connect_for_append(self.id, &committee, &state.key);
+        let Some((connection, permit, rpc)) = connection.await? else { return Ok(None) };
+        self.rpc = rpc;
+        Ok(Some((connection, permit)))
+    }
+
     pub(crate) async fn send_read(
         &mut self,
         request: ReadRequest,

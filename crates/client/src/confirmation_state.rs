@@ -1,0 +1,27 @@
+//! What a client remembers about the nodes that confirm its answers.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use nuvale_types::NodeId;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+#[derive(Default)]
+pub(crate) struct ConfirmationState {
+    /// The nodes that confirmed the last answer, and are asked first.
+    pub responsive_nodes: Vec<NodeId>,
+    pub last_lag_check_time: Option<Instant>,
+    /// Whether too few nodes confirmed the last page of receipts. Block times need as many.
+    pub is_unavailable: bool,
+    pub reachability_probe: Option<ReachabilityProbe>,
+}
+
+/// Waits for silent nodes in the background, so that each page of receipts need not.
+#[derive(Clone)]
+pub(crate) struct ReachabilityProbe {
+    pub started_at: Instant,
+    pub is_in_use: Arc<AtomicBool>,
+    /// Closed when the probe ends.
+    pub end: watch::Receiver<()>,
+}

@@ -1,0 +1,16 @@
+//! Confirms answers that have no proof.
+//!
+//! | Claim | Confirmed by | Module |
+//! |---|---|---|
+//! | Nothing newer exists: an end, an absence, the newest epoch | A quorum, after its read barriers | [`voters`], [`epochs`] |
+//! | A value of a known prefix: a count, a time, a range of positions | `max_faulty + 1` equal answers | [`agreement`] |
+//! | A page withholds nothing | The pages of `max_faulty` further nodes | [`confirmations`] |
+
+mod agreement;
+mod confirmations;
+mod epochs;
+mod lag_check;
+mod rounds;
+mod voters;
+
+pub(crate) use self::rounds::QuorumAccess;
