@@ -10,6 +10,7 @@ use nuvale_storage::LogOffset;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Committee, Epoch, EpochChain, Height, VerifiedCertificate};
 
+use crate::block_times::BlockTimeChecker;
 use crate::chunk::CommittedBlock;
 use crate::copy::{Interruption, LedgerCopy};
 use crate::evidence::find_evidence;
@@ -89,8 +90,7 @@ impl Audit {
             totals: start.totals,
             totals_before_gap: None,
             earlier_offsets: start.block_offsets.clone(),
-            last_timestamp_ms: 0,
-            backward_time_positions: Vec::new(),
+            block_times: BlockTimeChecker::default(),
         };
         let result = comparison.run(&mut show_progress);
         let is_invalid =
@@ -133,7 +133,7 @@ impl Audit {
                 .cloned()
                 .collect(),
             epochs: comparison.get_longest_copy().state().epochs().clone(),
-            backward_time_positions: comparison.backward_time_positions,
+            backward_time_positions: comparison.block_times.backward_positions,
             outcome,
         })
     }
@@ -210,8 +210,6 @@ impl Audit {
     }
 }
 
-const MAX_REPORTED_BACKWARD_TIMES: usize = 100;
-
 struct Comparison {
     copies: Vec<LedgerCopy>,
     expectations: Expectations,
@@ -220,22 +218,10 @@ struct Comparison {
     /// Set once the audit has passed entries that no copy has.
     totals_before_gap: Option<Totals>,
     earlier_offsets: BTreeMap<u64, LogOffset>,
-    last_timestamp_ms: u64,
-    backward_time_positions: Vec<u64>,
+    block_times: BlockTimeChecker,
 }
 
 impl Comparison {
-    /// B3 binds only new blocks, so a time that decreases is reported and is no defect.
-    fn check_time(&mut self, header: &nuvale_types::Header) {
-        if !header.is_recovery()
-            && std::mem::replace(&mut self.last_timestamp_ms, header.timestamp_ms)
-                > header.timestamp_ms
-            && self.backward_time_positions.len() < MAX_REPORTED_BACKWARD_TIMES
-        {
-            self.backward_time_positions.push(self.totals.checkpoint.size);
-        }
-    }
-
     fn run(&mut self, mut show_progress: impl FnMut(Progress)) -> Result<(), Interruption> {
         let highest = self.expectations.find_highest();
         self.expectations.start_at(self.copies[0].state().tip().checkpoint);
@@ -247,7 +233,7 @@ impl Comparison {
                 return Err(self.report_contradiction(contradiction).into());
             }
             self.totals.payload_byte_count += payload_bytes as u64;
-            self.check_time(&block.full_block.block.header);
+            self.block_times.record_block(&block);
             self.totals.checkpoint = block.execution.checkpoint;
             show_progress(Progress { totals: self.totals, fraction: self.copies[0].fraction });
         }
@@ -294,6 +280,7 @@ impl Comparison {
         let end = gaps.map(|(_, positions)| positions.end).max().unwrap_or(0);
         if end > self.totals.checkpoint.size {
             self.totals_before_gap.get_or_insert(self.totals);
+            self.block_times.skip_gap();
             self.totals.checkpoint.size = end;
             self.expectations.discard_prefix(end);
         }

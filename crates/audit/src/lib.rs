@@ -5,6 +5,7 @@
 //! signatures and replays them. The calling thread steps through all copies together.
 
 mod audit;
+mod block_times;
 mod chunk;
 mod copy;
 mod error;

@@ -508,15 +508,20 @@ fn a_search_by_time_fails_only_within_lost_blocks() {
         fill_history(&mut node, &history, gap.start as usize);
         node.storage.ledger.get_reader().answer_challenge(Digest::ZERO, 1).unwrap_err();
         node.accept_gaps();
-        let (reader, size) = (node.storage.ledger.get_reader(), get_position(u64::MAX));
-        wait_until("the time index is complete", || reader.list_block_spans([]).is_ok());
+        // The last block is no anchor yet.
+        let (reader, size) = (node.storage.ledger.get_reader(), get_position(500));
+        wait_until("the time index is complete", || reader.list_block_spans([size - 1]).is_ok());
         for time_ms in 1..500 {
             let position = get_position(time_ms);
             match reader.find_positions(time_ms..u64::MAX, size) {
                 Ok(ranges) => {
                     assert!(ranges.into_iter().flatten().eq(position..size), "{gap:?} {time_ms}")
                 }
-                Err(error) => assert!(gap.contains(&(time_ms - 1)), "{gap:?} {time_ms}: {error}"),
+                // The anchors on both sides of the gap bound the times that are unknown.
+                Err(error) => assert!(
+                    (gap.start..=gap.end + 1).contains(&time_ms),
+                    "{gap:?} {time_ms}: {error}"
+                ),
             }
             if time_ms > gap.end {
                 let spans = reader.list_block_spans([position]).unwrap();
