@@ -143,7 +143,6 @@ impl SurvivorReport {
         let recovered = Recovered {
             state: CommittedState::decode_with_tip(genesis.clone(), Vec::new(), state, tip)
                 .or_else(|_| CommittedState::decode(genesis.clone(), state))?,
-            unlogged_blocks: Vec::new(),
             recent_blocks: content.recent_blocks,
             uncommitted_blocks: content.full_blocks,
             last_votes: Default::default(),

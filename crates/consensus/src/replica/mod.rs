@@ -77,7 +77,7 @@ impl Replica {
         evidence: &[VerifiedEvidence],
         now: Timestamp,
     ) -> Self {
-        let Recovered { state, mut recent_blocks, uncommitted_blocks, last_votes, .. } = recovered;
+        let Recovered { state, mut recent_blocks, uncommitted_blocks, last_votes } = recovered;
         let config = EpochConfig::new(state.committee().clone(), &options);
         let windows = config.settings.height_windows;
         let lowest_height = state.tip().height.0.saturating_sub(windows.restored_height_count);

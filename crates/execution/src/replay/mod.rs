@@ -66,8 +66,6 @@ pub struct Recovered {
     pub uncommitted_blocks: Vec<Arc<FullBlock>>,
     /// Of this epoch.
     pub last_votes: LoggedVotes,
-    /// Those of `uncommitted_blocks` that only the enclave had (S3), each after its parent.
-    pub unlogged_blocks: Vec<Arc<FullBlock>>,
 }
 
 impl Recovered {
@@ -296,7 +294,6 @@ impl Replay {
             recent_blocks: self.recent_blocks.into_values().collect(),
             uncommitted_blocks: self.uncommitted_blocks.into_values().collect(),
             last_votes: self.last_votes,
-            unlogged_blocks: Vec::new(),
         }
     }
 }

@@ -139,7 +139,6 @@ fn a_plan_carries_the_end_of_an_epoch_that_only_one_survivor_has_left() {
 fn join_branch(branch: &Branch, block_count: usize) -> Recovered {
     let (adopted, logged) = branch.blocks.split_at(block_count);
     Recovered {
-        unlogged_blocks: Vec::new(),
         state: branch.state.clone().apply_uncertified(adopted),
         recent_blocks: adopted.iter().map(|block| block.full_block.block.clone()).collect(),
         uncommitted_blocks: logged.iter().map(|block| block.full_block.clone()).collect(),

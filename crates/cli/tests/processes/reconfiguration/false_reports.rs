@@ -24,13 +24,7 @@ pub fn read_report(path: &Path, genesis: &Committee) -> (NodeId, Recovered) {
     let state = CommittedState::decode(genesis.clone(), &state).unwrap();
     (
         node_id,
-        Recovered {
-            state,
-            recent_blocks,
-            uncommitted_blocks,
-            last_votes: Default::default(),
-            unlogged_blocks: Vec::new(),
-        },
+        Recovered { state, recent_blocks, uncommitted_blocks, last_votes: Default::default() },
     )
 }
 
