@@ -1,5 +1,8 @@
 # Block times, and proving when
 
+The logging rule B3, the waivers of B6 and the completeness rule below are those of releases up to 0.7.0, with the rule numbers of that time.
+[close-records.md](close-records.md) says what replaced them.
+
 ## Problem
 
 A header's time was the leader's unchecked claim. A leader whose clock was 30 days behind made times go backward, and a receipt
