@@ -13,7 +13,7 @@ use nuvale_types::NodeId;
 
 use super::disaster::{format_export, install_plan};
 use super::lost_history::{
-    assert_selection_by_time, wait_for_complete_copies, wait_for_status, write_index_snapshot,
+    assert_selection_by_time, declare_loss, wait_for_complete_copies, wait_for_status, write_index_snapshot,
 };
 use crate::support::{TIMEOUT, TestCluster, decode_payload, wait_until};
 
@@ -160,7 +160,13 @@ async fn the_history_after_a_loss_is_copied_if_the_last_lost_block_is_readable()
         Damage { temporary: first.end..last.end, permanent: vec![first] }
     })
     .await;
-    assert_eq!(wait_for_lost_entry_count(&cluster).await, 1);
+    assert_eq!(wait_for_lost_entry_count(&cluster).await, 2);
+    let status = cluster.invoke_as_operator("status --verify --node 4");
+    status.expect_error(1, "lacks lost entries that another node has").await;
+    declare_loss(&mut cluster, &[0, 1, 4, 5]).await;
+    for node_id in [4, 5].map(NodeId) {
+        wait_for_status(&cluster, node_id, |status| status.lost_entry_count == 1).await;
+    }
 }
 
 /// Positions 1 and 3 are lost, with every certificate of the intact positions 0 and 2.
@@ -182,8 +188,9 @@ async fn intact_blocks_whose_certificates_are_lost_are_copied_and_outlast_the_su
     assert_eq!(wait_for_lost_entry_count(&cluster).await, 2);
     wait_for_status(&cluster, NodeId(0), |it| it.cause.is_none() && it.lost_entry_count == 2).await;
     let gaps = "lacks positions 1..2, 3..4, and its other entries below 20";
-    for source in ["--data-dir nodes/0/data", "--data-dir nodes/4/data", "--node 4 --timeout 2s"] {
-        cluster.invoke_as_auditor(&format!("audit {source}")).expect_error(3, gaps).await;
+    cluster.invoke_as_auditor("audit --node 4 --timeout 2s").expect_error(3, gaps).await;
+    for node_id in [0, 4].map(NodeId) {
+        cluster.invoke_offline_audit(node_id).expect_error(3, gaps).await;
     }
     for node_id in [0, 1].map(NodeId) {
         cluster.stop_nodes(&[node_id]).await.unwrap();

@@ -597,5 +597,5 @@ async fn a_slow_transfer_after_a_recovery_adds_no_part() {
     let names = fs::read_dir(cluster.resolve_path("nodes/4/data"))
         .unwrap()
         .map(|it| it.unwrap().file_name());
-    assert_eq!(names.filter(|name| name.to_string_lossy().starts_with("join")).count(), 1);
+    assert_eq!(names.filter(|name| name.to_string_lossy().ends_with(".snapshot")).count(), 1);
 }

@@ -15,13 +15,16 @@ const PEER_IDS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(5)];
 #[tokio::test]
 async fn a_holder_that_stops_during_the_transfer_of_restored_blocks_is_not_removed() {
     let mut cluster = start_lost_block_transfer(1000).await;
-    cluster.prepare_change("--remove 4 --max-faulty 0").await;
     cluster.kill_nodes(&[HOLDER_ID]).unwrap();
     for node_id in PEER_IDS {
         cluster.stop_nodes(&[node_id]).await.unwrap();
         cluster.start_node(node_id).unwrap();
     }
-    wait_for_complete_copies(&cluster, &[0, 1, 5]).await;
+    let additions = cluster.generate_nodes(&[6]).await;
+    cluster.change_configuration(&additions).await;
+    cluster.start_node(NodeId(6)).unwrap();
+    wait_for_complete_copies(&cluster, &[0, 1, 5, 6]).await;
+    cluster.prepare_change("--replace 4=6").await;
     let submit = cluster.invoke_as_operator("configuration submit --timeout 10s change.json");
     submit.expect_error(1, "node 4 may hold lost entries").await;
 }
