@@ -19,7 +19,7 @@ backup that had neither end of a gap, and nothing at all if the survivors' table
 - Widening each report's damaged range over the uncertified blocks. Two survivors with neighboring damage, which they can repair, would then show a loss.
 - Storing the uncertified blocks. Nothing proves that they committed, and a replay would not index them.
 - Counting a survivor as complete if its known damage is signed as lost. A listed segment can hide other damage behind one queued block, its archiver cannot upload that segment, and its answer to a challenge would
-  differ from the new nodes'. This was rejected from reading, and not built. The survivor is [wiped](../docs/reconfiguration.md#survivors-with-lost-blocks) instead.
+  differ from the new nodes'. This was rejected from reading, and not built. The survivor is [wiped](../docs/reconfiguration.md#lost-history) instead.
 
 **What remains:** Those uncertified blocks, and the survivors' state. The frontier needs up to 15 hashes before the block on every fourth level of the tree, and hashes cannot be computed backward. If those are lost,
 the copy continues at the first block whose frontier is readable, and no node becomes ready.

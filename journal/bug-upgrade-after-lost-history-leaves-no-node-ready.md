@@ -9,7 +9,7 @@
 **No fix.** Both options were rejected from reading, and neither was built. The old plan's signatures cover no list of lost blocks, and the refusals of peers must not make entries count as lost,
 because their only holder may be down. A command that signs a loss later would be a feature, and would change J7, which ties the signature to the reports of a plan.
 
-**Remedy.** A [second recovery](../docs/reconfiguration.md#history-lost-with-version-040) with 0.5.0, all reports and no change of the configuration. `plan` finds the old gap in the reports, and operators sign it.
+**Remedy.** A [second recovery](../docs/reconfiguration.md#lost-history) with 0.5.0, all reports and no change of the configuration. `plan` finds the old gap in the reports, and operators sign it.
 In three runs on seven real processes, stopped during appends, all nodes became ready and `status --verify` passed. Every node returned the payload of each of the 1,283 to 1,363 receipts after the gap, which all still verified.
 
 **Cost.** A new epoch, a quorum of operators, and an outage of 5.4 to 5.6 s with scripted signing and about 1,300 remaining entries. The export reads the whole history, so the outage grows with it.
