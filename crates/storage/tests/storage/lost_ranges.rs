@@ -157,7 +157,6 @@ fn the_blocks_next_to_an_unconfirmed_boundary_have_no_time() {
         let is_unproved = (CERTIFIED_COUNT + 1..=LOST_INDEXES.end).contains(&index);
         assert!(unconfirmed.is_none() || !is_unproved && unconfirmed == confirmed, "block {index}");
     }
-    dbg!(&confirmed_times[15..35], &unconfirmed_times[15..35]);
     assert!(confirmed_times[CERTIFIED_COUNT - 1].is_some(), "{confirmed_times:?}");
     assert!(
         unconfirmed_times[0].is_some() && unconfirmed_times[50].is_some(),
@@ -191,7 +190,9 @@ fn a_survivor_pads_its_lost_blocks_and_takes_them_from_a_peer_later() {
     let mut node = TestNode::open(directory.path(), build_options());
     assert!(node.storage.ledger.get_status().damaged_block_count > 0);
     node.storage.apply_lost_ranges(&lost);
-    wait_until("the listed files are checked", || !node.storage.ledger.get_status().has_local_damage());
+    wait_until("the listed files are checked", || {
+        !node.storage.ledger.get_status().has_local_damage()
+    });
     assert_only_lost_entries_are_refused(&history, &node);
     let ledger = &node.storage.ledger;
     let holdings = ledger.scan_holdings(Default::default());

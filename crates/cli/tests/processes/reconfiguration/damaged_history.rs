@@ -13,7 +13,8 @@ use nuvale_types::NodeId;
 
 use super::disaster::{format_export, install_plan};
 use super::lost_history::{
-    assert_selection_by_time, declare_loss, wait_for_complete_copies, wait_for_status, write_index_snapshot,
+    assert_selection_by_time, declare_loss, wait_for_complete_copies, wait_for_status,
+    write_index_snapshot,
 };
 use crate::support::{TIMEOUT, TestCluster, decode_payload, wait_until};
 

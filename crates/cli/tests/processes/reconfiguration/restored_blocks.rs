@@ -20,9 +20,7 @@ async fn a_holder_that_stops_during_the_transfer_of_restored_blocks_is_not_remov
         cluster.stop_nodes(&[node_id]).await.unwrap();
         cluster.start_node(node_id).unwrap();
     }
-    let additions = cluster.generate_nodes(&[6]).await;
-    cluster.change_configuration(&additions).await;
-    cluster.start_node(NodeId(6)).unwrap();
+    cluster.start_standby_nodes(&[6]).await;
     wait_for_complete_copies(&cluster, &[0, 1, 5, 6]).await;
     cluster.prepare_change("--replace 4=6").await;
     let submit = cluster.invoke_as_operator("configuration submit --timeout 10s change.json");

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use nuvale_execution::LostRanges;
 use nuvale_storage::HistoryScan;
 
 use super::*;
@@ -37,4 +38,39 @@ fn positions_of_lost_or_unread_objects_count_as_missing() {
 
     fs::remove_dir_all(tiers.get_archive_path()).unwrap();
     assert_eq!(list_missing_positions(&tiers, true), evicted);
+}
+
+/// J7. The loss has all blocks of the object, of which only those in an altered chunk are destroyed.
+#[test]
+fn a_segment_with_lost_blocks_is_archived_again_with_its_other_blocks() {
+    for is_object_deleted in [false, true] {
+        let tiers = Tiers::with_history();
+        match is_object_deleted {
+            true => fs::remove_file(tiers.get_object_path(SEGMENT)).unwrap(),
+            false => overwrite_bytes(&tiers.get_object_path(SEGMENT), 1000, b"altered"),
+        }
+        let exported = tiers.open(build_options()).storage.ledger.scan_holdings(Default::default());
+        let mut lost = LostRanges::default();
+        lost.insert_blocks(exported.list_unreadable_blocks());
+        let mut node = tiers.open(tiers.build_options());
+        node.storage.apply_lost_ranges(&lost.into());
+        let ledger = &node.storage.ledger;
+        read_all_leaves(ledger).unwrap_err();
+        wait_until("the padded segment replaces its object", || {
+            let status = get_status(&node);
+            status.restored_file_total > 0 && status.damaged_file_count == 0
+        });
+        tiers.wait_until_evicted(&[SEGMENT]);
+        wait_until("no damage is listed", || !ledger.get_status().has_local_damage());
+        let (gaps, signed) = (ledger.list_history_gaps(), exported.list_unreadable_positions());
+        assert_eq!(ledger.scan_holdings(Default::default()).list_unreadable_positions(), gaps);
+        assert!(gaps == signed || !is_object_deleted && gaps[0].end <= signed[0].end, "{gaps:?}");
+        for position in signed[0].start.saturating_sub(1)..=signed[0].end {
+            match ledger.get_reader().read_leaves(position..position + 1, 1, |_, _| true) {
+                Err(StorageError::MissingHistory) => assert!(gaps[0].contains(&position)),
+                leaves => assert!(leaves.unwrap()[0] == HISTORY.leaves[position as usize]),
+            }
+        }
+        assert!(!ledger.get_status().has_local_damage());
+    }
 }
