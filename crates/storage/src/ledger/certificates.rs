@@ -12,7 +12,7 @@ use crate::file_id::FileId;
 use crate::log::LogScanner;
 use crate::{LogItem, RecordKind, StorageError};
 
-/// Entries whose blocks are at most this far apart share a certificate.
+/// Entries whose blocks are of one view and at most this far apart share a certificate.
 const MAX_GROUP_DURATION_MS: u64 = 250;
 
 #[derive(Clone, Debug)]
@@ -30,12 +30,17 @@ impl LedgerReader<'_> {
         self,
         positions: &[Position],
     ) -> Result<CertifiedGroup, StorageError> {
-        let read_time_ms = |index: u64| {
+        let read_header = |index: u64| {
             let header = self.iter_headers_from(positions[index as usize].0)?.next();
-            header.expect("an entry has a block").map(|header| header.timestamp_ms)
+            header.expect("an entry has a block")
         };
-        let first_ms = read_time_ms(0)?;
-        let is_late = |index| Ok(read_time_ms(index)?.abs_diff(first_ms) > MAX_GROUP_DURATION_MS);
+        let Header { epoch, view, timestamp_ms: first_ms, .. } = read_header(0)?;
+        // A misdated header gets no vote, so it ends its view. It may have the time of any later one.
+        let is_late = |index| {
+            let header = read_header(index)?;
+            Ok((header.epoch, header.view) != (epoch, view)
+                || header.timestamp_ms.abs_diff(first_ms) > MAX_GROUP_DURATION_MS)
+        };
         // A header may cost a request to the archive, so a group of one entry reads only two.
         let (mut end, count) = (1, positions.len() as u64);
         while end < count && !is_late(end)? {
