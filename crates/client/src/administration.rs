@@ -9,15 +9,15 @@ use futures::future::join_all;
 use nuvale_api::proto;
 pub use nuvale_api::proto::NodeState;
 use nuvale_api::resolver::resolve_address;
+pub use nuvale_operator_rules::ChallengeAnswer;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{
-    ArchiveId, Block, Digest, Epoch, Evidence, FormatVersion, Height, NodeId, NodeIdentity,
-    VerifiedCertificate, VerifiedEvidence, VerifyError, View,
+    Block, Epoch, Evidence, FormatVersion, Height, NodeId, NodeIdentity, VerifiedCertificate,
+    VerifiedEvidence, VerifyError, View,
 };
 use tokio::time::timeout;
 
 use crate::client::Node;
-use crate::lost_entries::decode_history_gaps;
 use crate::{Client, Error, NodeError};
 
 /// How long [`Client::get_status`] waits for each node.
@@ -97,15 +97,6 @@ fn overrule_readiness(reports: &mut [NodeReport], max_faulty: usize) {
             status.cause.get_or_insert_with(|| format!("{count} nodes report it as unavailable"));
         }
     }
-}
-
-/// One node's answer to [`Client::challenge_history`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ChallengeAnswer {
-    /// Equal on all nodes that hold the selected entries.
-    pub digest: Digest,
-    /// `None` if all data is on the node's own disk.
-    pub archive_id: Option<ArchiveId>,
 }
 
 /// Consecutive blocks with their encoded batches. Only their replay verifies them.
@@ -203,6 +194,10 @@ impl Client {
         };
         self.retry_on_node(node_id, set_fault).await.map(drop)
     }
+}
+
+pub(crate) fn decode_history_gaps(bytes: &[u8]) -> Result<Option<Vec<Range<u64>>>, VerifyError> {
+    (!bytes.is_empty()).then(|| decode(bytes)).transpose()
 }
 
 impl Node {

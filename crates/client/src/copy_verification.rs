@@ -1,5 +1,6 @@
 //! Challenges a node's history, and waits while that node reads its whole copy (J5).
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use nuvale_api::proto::{ChallengeHistoryRequest, ChallengeHistoryResponse};
@@ -7,8 +8,8 @@ use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{Digest, NodeId, generate_random_bytes};
 use tonic::Status;
 
+use crate::administration::decode_history_gaps;
 use crate::client::Node;
-use crate::lost_entries::{LostEntries, decode_history_gaps};
 use crate::{ChallengeAnswer, Client, Error, NodeError};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -16,55 +17,43 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Client {
-    /// Operators only. Has the node hash entries among the first `size`, which `nonce` selects (J5).
-    pub async fn challenge_history(
-        &self,
-        node_id: NodeId,
-        nonce: Digest,
-        size: u64,
-    ) -> Result<ChallengeAnswer, Error> {
-        let request =
-            &ChallengeHistoryRequest { nonce: encode(&nonce).into(), size, verifies_copy: false };
-        let challenge = |node: Node| async move { Ok(node.send_challenge(request).await?.0) };
-        self.retry_on_node(node_id, challenge).await
-    }
-
     /// Operators only. Succeeds once the node has read all of its log and its archive, and has repaired
     /// any damage. The timeout applies to each period without progress, and the progress is logged.
     /// Fails if the node has lost entries that another has (J7).
     pub async fn verify_copy(&self, node_id: NodeId) -> Result<(), Error> {
         let nonce = Digest(generate_random_bytes());
-        self.challenge_verified_copy(node_id, nonce, 0).await.map(drop)
+        let gaps = self.challenge_verified_copy(node_id, nonce, 0).await?.gaps;
+        self.check_lost_entries(node_id, &gaps).await
     }
 
-    /// Like [`Client::challenge_history`] after [`Client::verify_copy`].
+    /// Has the node read its copy, and then hash entries among the first `size`, which `nonce` selects.
     pub(crate) async fn challenge_verified_copy(
         &self,
         node_id: NodeId,
         nonce: Digest,
         size: u64,
     ) -> Result<ChallengeAnswer, Error> {
-        let request =
-            &ChallengeHistoryRequest { nonce: encode(&nonce).into(), size, verifies_copy: true };
+        let request = &ChallengeHistoryRequest {
+            nonce: encode(&nonce).into(),
+            size,
+            verifies_copy: true,
+            reports_only_state: false,
+        };
         let (mut previous_bytes, mut poll_interval) = (None, MIN_POLL_INTERVAL);
         let mut next_log_time = Instant::now();
         loop {
-            let poll_node = |node: Node| async move {
-                let (answer, response) = node.send_challenge(request).await?;
-                let positions = decode_history_gaps(&response.history_gaps)?;
-                let answer =
-                    (answer, LostEntries { node_id, count: response.lost_entry_count, positions });
-                let cause = match response.verified_bytes {
-                    _ if response.is_copy_verified => return Ok((answer, None)),
-                    bytes if bytes == previous_bytes => "the verification of its copy has stalled",
-                    bytes => return Ok((answer, bytes)),
-                };
-                Err(Status::unavailable(cause).into())
+            let poll_node = |mut node: Node| async move {
+                let response = node.rpc.challenge_history(request.clone()).await?.into_inner();
+                match response.verified_bytes {
+                    _ if response.is_copy_verified => Ok((Some(decode_answer(&response)?), None)),
+                    bytes if bytes == previous_bytes => {
+                        Err(Status::unavailable("the verification of its copy has stalled").into())
+                    }
+                    bytes => Ok((None, bytes)),
+                }
             };
             match self.retry_on_node(node_id, poll_node).await? {
-                ((answer, lost), None) => {
-                    return self.check_lost_entries(&lost).await.map(|()| answer);
-                }
+                (Some(answer), _) => return Ok(answer),
                 (_, verified_bytes) => previous_bytes = verified_bytes,
             }
             if Instant::now() >= next_log_time {
@@ -77,14 +66,35 @@ impl Client {
     }
 }
 
+fn decode_answer(response: &ChallengeHistoryResponse) -> Result<ChallengeAnswer, NodeError> {
+    let archive_id = (!response.archive_id.is_empty()).then(|| decode(&response.archive_id));
+    let gaps = decode_history_gaps(&response.history_gaps)?;
+    Ok(ChallengeAnswer {
+        digest: decode(&response.digest)?,
+        archive_id: archive_id.transpose()?,
+        gaps: gaps.ok_or_else(|| Status::unavailable("the node is fetching history"))?,
+    })
+}
+
 impl Node {
-    async fn send_challenge(
-        mut self,
-        request: &ChallengeHistoryRequest,
-    ) -> Result<(ChallengeAnswer, ChallengeHistoryResponse), NodeError> {
-        let response = self.rpc.challenge_history(request.clone()).await?.into_inner();
-        let archive_id = (!response.archive_id.is_empty()).then(|| decode(&response.archive_id));
-        let (digest, archive_id) = (decode(&response.digest)?, archive_id.transpose()?);
-        Ok((ChallengeAnswer { digest, archive_id }, response))
+    async fn fetch_state(&mut self) -> Result<ChallengeHistoryResponse, NodeError> {
+        let request = ChallengeHistoryRequest { reports_only_state: true, ..Default::default() };
+        Ok(self.rpc.challenge_history(request).await?.into_inner())
+    }
+
+    /// The positions that the node lacks, or `None` while it fetches history.
+    pub(crate) async fn fetch_gaps(mut self) -> Result<Option<Vec<Range<u64>>>, NodeError> {
+        Ok(decode_history_gaps(&self.fetch_state().await?.history_gaps)?)
+    }
+
+    /// The certified size of the node's ledger. Fails unless it votes. Also fetches its epochs.
+    pub(crate) async fn fetch_voter_size(mut self) -> Result<u64, NodeError> {
+        self.clone().fetch_epochs().await?;
+        let state = self.fetch_state().await?;
+        match &state.certificate[..] {
+            _ if !state.is_voting => Err(Status::unavailable("the node does not vote").into()),
+            [] => Ok(0),
+            encoded => Ok(self.verify_certificate(encoded).await?.checkpoint().size),
+        }
     }
 }

@@ -125,7 +125,7 @@ pub enum Error {
     /// The configuration change could stop the ledger or lose its history, and was not submitted.
     #[error("the change was not submitted: {0}")]
     UnsafeChange(String),
-    /// After an accepted loss, a node lacks entries that another has.
+    /// Too few copies remain for a wipe, or after an accepted loss a node lacks entries that another has.
     #[error("{0}")]
     IncompleteCopy(String),
     #[error("the change was not submitted: only {count} nodes of epoch {epoch} answered")]

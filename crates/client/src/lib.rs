@@ -29,6 +29,7 @@ mod configuration_checks;
 mod confirmation_state;
 mod conflicting_epochs;
 mod connection;
+mod copy_check;
 mod copy_verification;
 mod documents;
 mod entry_limits;
@@ -51,6 +52,7 @@ pub use self::checkpoints::{Fork, TrustedCheckpoint};
 pub use self::client::{Client, ClientOptions};
 pub use self::cluster::Cluster;
 pub use self::committed::CommittedEntry;
+pub use self::copy_check::WipeCheck;
 pub use self::documents::{
     CertifiedLine, CutoffRelation, CutoffTracker, FileVerifier, Gap, InvalidLine, Line, LineResult,
     ListPart, ListWriter, MAX_DOCUMENT_BYTES, Omissions, ProvedFact, Verdict, VerdictTally,

@@ -12,6 +12,7 @@
 //! [`rejoin`] has the models of R1 to R4, and [`vote_writes`] that of the writes before a vote (S3).
 //! [`recovery_tail`] has the model of the reports that prove the tail of a recovery (C6).
 //! [`time_ranges`] has the model of block times and complete ranges (B3, T2 to T4).
+//! [`wipes`] has the model of concurrent wipes (J5).
 
 mod leader_change;
 mod model;
@@ -22,6 +23,7 @@ mod scope;
 mod state;
 pub mod time_ranges;
 pub mod vote_writes;
+pub mod wipes;
 
 pub use leader_change::{Report, Selection};
 pub use model::{Action, BASE_EXTENDS_COMMITS, NO_FORK};

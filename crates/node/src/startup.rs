@@ -20,8 +20,8 @@ use nuvale_flow::limits::MAX_QUEUED_COMMITS;
 use nuvale_flow::peer::Channel;
 use nuvale_stages::{AppendStage, ConsensusStage};
 use nuvale_storage::{
-    CopyVerifier, DeferredReplay, EvidenceStore, HistoryWriter, Ledger, LedgerWriter, LogWriter,
-    StatementFile, Storage,
+    DeferredReplay, EvidenceStore, HistoryWriter, Ledger, LedgerWriter, LogWriter, StatementFile,
+    Storage,
 };
 use nuvale_types::{Committee, Digest, EpochChain};
 use parking_lot::Mutex;
@@ -547,7 +547,7 @@ impl Wiring {
             read_pool: ReadPool::start()?,
         });
         let admin = Admin {
-            copy_verifier: CopyVerifier::new(self.ledger.clone()),
+            copy_verifiers: Default::default(),
             health: self.health.clone(),
             clock: self.clock,
             evidence: self.evidence.clone(),

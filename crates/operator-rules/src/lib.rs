@@ -10,4 +10,6 @@ pub use self::readiness::{
     ReadinessError, ReportedStatus, ReportedStatuses, check_promotions, check_readiness,
     find_reference_size,
 };
-pub use self::removal::{HistoryChallenge, TooFewCopiesError};
+pub use self::removal::{
+    ChallengeAnswer, ExcludedCopyError, HistoryChallenge, TooFewCopiesError, is_range_covered,
+};

@@ -108,24 +108,52 @@ fn two_false_statuses_block_no_change() {
     assert_eq!(result, Ok(()));
 }
 
+/// An `archive_byte` of 0 stands for the node's own disk.
+fn build_answer(digest_byte: u8, archive_byte: u8) -> ChallengeAnswer {
+    let instance_id = Some(Digest([archive_byte; 32]));
+    let archive_id =
+        (archive_byte > 0).then_some(nuvale_types::ArchiveId { instance_id, bucket_and_url: None });
+    ChallengeAnswer { digest: Digest([digest_byte; 32]), archive_id, gaps: Vec::new() }
+}
+
 #[test]
 fn only_equal_answers_of_remaining_nodes_count_and_a_shared_archive_counts_once() {
     let (current, next) = build_replacement();
-    assert!(HistoryChallenge::new(&next, &next, None).is_none());
-    let mut challenge = HistoryChallenge::new(current.configuration(), &next, None).unwrap();
-    let [answer, wrong_answer, instance_id] = [1, 2, 3].map(|byte| Digest([byte; 32]));
-    let archive_id =
-        nuvale_types::ArchiveId { instance_id: Some(instance_id), bucket_and_url: None };
-    for (node_id, digest, archive_id) in [
-        (0, answer, None),
-        (1, wrong_answer, None),
-        (4, answer, None),
-        (7, answer, Some(archive_id)),
-        (8, answer, Some(archive_id)),
-    ] {
-        challenge.record_answer(NodeId(node_id), digest, archive_id);
+    assert!(HistoryChallenge::for_removal(&next, &next).is_none());
+    let mut challenge = HistoryChallenge::for_removal(current.configuration(), &next).unwrap();
+    for (node_id, digest_byte, archive_byte) in [(0, 1, 0), (1, 2, 0), (7, 1, 3), (8, 1, 3)] {
+        challenge.record_answer(NodeId(node_id), build_answer(digest_byte, archive_byte)).unwrap();
     }
+    challenge.record_answer(NodeId(4), build_answer(1, 0)).unwrap_err();
     assert_eq!(challenge.check_copies().unwrap_err().actual, 2);
-    challenge.record_answer(NodeId(2), answer, None);
+    challenge.record_answer(NodeId(2), build_answer(1, 0)).unwrap();
     assert_eq!(challenge.check_copies(), Ok(()));
+}
+
+#[test]
+fn a_wipe_counts_neither_its_own_node_nor_one_that_shares_its_archive() {
+    let (current, _) = build_replacement();
+    let archive_id = build_answer(1, 3).archive_id;
+    let mut challenge = HistoryChallenge::for_wipe(current.configuration(), NodeId(0), archive_id);
+    let results = [(0, 0), (1, 3), (2, 4), (3, 0)].map(|(node_id, byte)| {
+        challenge.record_answer(NodeId(node_id), build_answer(1, byte)).err()
+    });
+    let excluded =
+        [ExcludedCopyError::NotRemaining(NodeId(0)), ExcludedCopyError::SharedArchive(NodeId(1))];
+    assert_eq!(results, [Some(excluded[0]), Some(excluded[1]), None, None]);
+    assert_eq!(challenge.check_copies().unwrap_err().actual, 2);
+}
+
+#[test]
+fn a_copy_counts_only_if_the_departing_node_lacks_all_of_its_lost_entries() {
+    let (current, _) = build_replacement();
+    let is_counted = |departing_gaps: &[(u64, u64)]| {
+        let mut challenge = HistoryChallenge::for_wipe(current.configuration(), NodeId(0), None);
+        let gaps = departing_gaps.iter().map(|(start, end)| *start..*end);
+        challenge.record_departing_gaps(NodeId(0), gaps.collect());
+        let answer = ChallengeAnswer { gaps: vec![10..30, 50..50], ..build_answer(1, 0) };
+        challenge.record_answer(NodeId(1), answer).is_ok()
+    };
+    assert!(is_counted(&[(20, 40), (10, 20)]));
+    assert!(!is_counted(&[(11, 31)]) && !is_counted(&[(10, 29)]) && !is_counted(&[]));
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use nuvale_consensus::{NodeState, Timestamp};
 use nuvale_operator_rules::{
-    HistoryChallenge, ReportedStatus, ReportedStatuses, check_readiness, find_reference_size,
+    ChallengeAnswer, HistoryChallenge, ReportedStatus, ReportedStatuses, check_readiness,
+    find_reference_size,
 };
 use nuvale_types::fixtures::sign_configuration_record;
 use nuvale_types::{
@@ -146,14 +147,19 @@ impl Simulation {
         let has_copies = |mut challenge: HistoryChallenge| {
             for host in self.hosts.iter().filter(|host| host.identity.is_listed(committee)) {
                 if host.is_serving() && !host.disk.lacks_history() {
-                    challenge.record_answer(host.identity.node_id(), Digest::ZERO, None);
+                    let answer = ChallengeAnswer {
+                        digest: Digest::ZERO,
+                        archive_id: None,
+                        gaps: Vec::new(),
+                    };
+                    challenge.record_answer(host.identity.node_id(), answer).ok();
                 }
             }
             challenge.check_copies().is_ok()
         };
         self.environment.scenario.min_join_lag_entries.is_none()
             || self.operators.pending.is_none()
-                && HistoryChallenge::new(committee.configuration(), &next, None)
+                && HistoryChallenge::for_removal(committee.configuration(), &next)
                     .is_none_or(has_copies)
     }
 

@@ -30,6 +30,7 @@ mod statement_file;
 mod store;
 mod temporary_path;
 mod tiers;
+mod wipe;
 mod worker;
 
 use std::path::Path;
@@ -38,7 +39,9 @@ use std::sync::Arc;
 use nuvale_execution::Recovered;
 use nuvale_types::Committee;
 
-pub use archive::{ArchiveError, ArchiveFault, ArchiveOptions, ArchiveStatus, initialize_archive};
+pub use archive::{
+    ArchiveError, ArchiveFault, ArchiveOptions, ArchiveStatus, initialize_archive, read_archive_id,
+};
 pub use attachments::{get_dirty_marker_file, read_unlogged_blocks};
 pub use disk::PageIo;
 pub use error::StorageError;
@@ -62,6 +65,7 @@ pub use runtime::build_runtime_with_blocking_thread;
 pub use space::{DiskSpace, DiskUsage};
 pub use statement_file::{StatementFile, StatementTable, install_statement_panic_hook};
 use store::Store;
+pub use wipe::LockedDirectory;
 pub use worker::{lower_thread_priority, wait_for_worker_panic};
 
 /// An open data directory. It stays locked until `log`, `ledger_writer` and `ledger` are dropped.
@@ -121,6 +125,7 @@ pub fn open_retaining_lock(
     options.validate()?;
     file::create_directory(directory)?;
     let lock = retained_lock.acquire_lock(directory)?;
+    wipe::finish_wipe(directory)?;
     layout::flatten_nested_directory(directory)?;
     let (store, history, deferred_replays) =
         join::open_stores(directory, lock, genesis, options, on_durable)?;

@@ -26,6 +26,7 @@ mod receipt;
 mod recovery;
 mod status;
 mod verify;
+mod wipe;
 
 use crate::exit::classify_resource_limit;
 use crate::runtime::block_on;
@@ -58,6 +59,7 @@ pub enum Command {
     Configuration(configuration::Arguments),
     Recovery(recovery::Arguments),
     Archive(archive::Arguments),
+    Wipe(wipe::Arguments),
     Fault(fault::Arguments),
 }
 
@@ -90,6 +92,7 @@ impl Command {
             Self::Configuration(arguments) => configuration::run(arguments),
             Self::Recovery(arguments) => recovery::run(arguments),
             Self::Archive(arguments) => archive::run(arguments),
+            Self::Wipe(arguments) => block_on(wipe::run(arguments)),
             Self::Fault(arguments) => block_on(fault::run(arguments)),
         };
         outcome.map_err(classify_resource_limit)

@@ -27,7 +27,7 @@ pub struct Arguments {
     /// Print one JSON object instead of a table
     #[arg(long)]
     json: bool,
-    /// First have each node read its whole log and archive, as a wipe requires. Needs an operator's key
+    /// First have each node read its whole log and archive. Needs an operator's key
     #[arg(long)]
     verify: bool,
     #[command(flatten)]

@@ -32,3 +32,4 @@ mod system_faults;
 mod transfers;
 mod upgrade;
 mod verify;
+mod wipe;

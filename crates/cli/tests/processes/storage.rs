@@ -330,7 +330,7 @@ async fn altered_bytes_that_no_peer_can_repair_fail_the_verification_and_the_rem
         Vec::from_iter(nodes.as_array().unwrap().iter().map(|it| &it["is_copy_verified"]));
     assert_eq!(results, [false; 5]);
     let submit = cluster.invoke_as_operator("configuration submit --timeout 5s change.json");
-    submit.expect_error(1, "--min-history-copies").await;
+    submit.expect_error(1, "--demote").await;
     let receipt = cluster.append_lines(1, "after the refusal").await.remove(0);
     assert_eq!(receipt["certificate"]["header"]["epoch"], 1);
 }

@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use nuvale_api::{encode_hashes, proto};
+use nuvale_api::proto;
 use nuvale_consensus::{Input, NodeState};
 use nuvale_execution::check_batch_vote_rules;
 use nuvale_health::VERSION;
-use nuvale_storage::CopyVerifier;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{
     ClientRole, ControlRecord, Evidence, FormatVersion, NodeId, VerifiedBatch, VerifyError,
@@ -14,6 +13,7 @@ use nuvale_types::{
 use tonic::Status;
 
 use super::call::{Call, ServedLedger};
+use super::challenge::CopyVerifiers;
 use crate::clock::Clock;
 use crate::events::{Event, EventSender};
 use crate::health::SharedHealth;
@@ -23,7 +23,7 @@ use crate::progress::SharedEvidence;
 /// Keeps a response with the largest configurations within the message limit.
 const MAX_EPOCH_PROOFS_PER_RESPONSE: usize = 16;
 
-fn convert_invalid(error: VerifyError) -> Status {
+pub fn convert_invalid(error: VerifyError) -> Status {
     Status::invalid_argument(error.to_string())
 }
 
@@ -51,7 +51,7 @@ pub fn build_health_status(node_id: NodeId, health: &SharedHealth) -> proto::Get
 
 pub struct Admin {
     pub clock: Clock,
-    pub copy_verifier: CopyVerifier,
+    pub copy_verifiers: CopyVerifiers,
     pub evidence: SharedEvidence,
     pub health: SharedHealth,
     pub peers: Arc<Peers>,
@@ -170,51 +170,6 @@ impl Admin {
             .map_err(Status::failed_precondition)?;
         Ok(proto::SetFaultResponse {})
     }
-}
-
-/// J5.
-pub async fn challenge_history(
-    call: Call,
-    copy_verifier: &CopyVerifier,
-    request: proto::ChallengeHistoryRequest,
-) -> Result<proto::ChallengeHistoryResponse, Status> {
-    call.require(matches!(call.role, ClientRole::Operator(_)), "only an operator may challenge")?;
-    let nonce = decode(&request.nonce).map_err(convert_invalid)?;
-    call.wait_for_size(proto::Freshness { min_size: request.size, ..Default::default() }).await?;
-    // The status comes second, so that it has all the damage that a finished pass has found.
-    let progress = request
-        .verifies_copy
-        .then(|| copy_verifier.poll_challenge(nonce, request.size))
-        .transpose();
-    let progress = progress.map_err(|error| Status::unavailable(error.to_string()))?;
-    let status = call.served.ledger.get_status();
-    if status.has_local_damage() || status.archive.is_some_and(|it| it.damaged_file_count > 0) {
-        return Err(Status::unavailable("the node has damage that is not yet repaired"));
-    }
-    // A pass reads the samples, and a client uses no digest before its end. Size 0 still checks the archive.
-    let pass_answer = copy_verifier.find_answer(nonce, request.size);
-    let size = if progress.is_some_and(|it| !it.is_finished) { 0 } else { request.size };
-    call.read_ledger(0, move |reader| {
-        let digest = match &pass_answer {
-            Some(answer) => reader.repeat_challenge(answer)?,
-            None => reader.answer_challenge(nonce, size)?,
-        };
-        Ok(proto::ChallengeHistoryResponse {
-            digest: encode_hashes(&[digest]),
-            archive_id: reader
-                .ledger()
-                .find_archive_id()?
-                .map(|id| encode(&id))
-                .unwrap_or_default()
-                .into(),
-            verified_bytes: progress.map(|progress| progress.verified_bytes),
-            is_copy_verified: progress.is_some_and(|progress| progress.is_finished),
-            lost_entry_count: (reader.ledger().find_history_status())
-                .map_or(0, |it| it.lost_entry_count + it.missing_entry_count),
-            history_gaps: encode(&reader.ledger().list_history_gaps()).into(),
-        })
-    })
-    .await
 }
 
 pub fn get_epoch_proofs(

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nuvale_api::proto::Freshness;
 use nuvale_storage::{Ledger, LedgerReader, StorageError};
-use nuvale_types::{ClientRole, MemberId};
+use nuvale_types::{ClientRole, Committee, MemberId, PublicKey};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Request, Status};
@@ -51,15 +51,33 @@ pub trait Read<T>: Fn(LedgerReader<'_>) -> Result<T, StorageError> + Send + 'sta
 
 impl<T, F: Fn(LedgerReader<'_>) -> Result<T, StorageError> + Send + 'static> Read<T> for F {}
 
+/// What a method distinguishes among the keys that it accepts.
+pub trait CallerRole: Copy + PartialEq {
+    fn find_role(committee: &Committee, key: &PublicKey) -> Option<Self>;
+}
+
+impl CallerRole for ClientRole {
+    fn find_role(committee: &Committee, key: &PublicKey) -> Option<Self> {
+        committee.find_role(key)
+    }
+}
+
 /// One authorized request in progress.
-pub struct Call {
+pub struct Call<Role = ClientRole> {
     pub served: Arc<ServedLedger>,
-    pub role: ClientRole,
+    pub role: Role,
     caller: Arc<Caller>,
     _charge: Charge,
 }
 
 impl Call {
+    /// Members read only their own payloads.
+    pub fn may_read(role: ClientRole, member_id: MemberId) -> bool {
+        role == ClientRole::Member(member_id) || matches!(role, ClientRole::Auditor(_))
+    }
+}
+
+impl<Role: CallerRole> Call<Role> {
     /// Authorizes a request that even a recovering node answers.
     pub fn start_in_any_state<T>(
         served: &Arc<ServedLedger>,
@@ -96,18 +114,13 @@ impl Call {
             return Err(Status::unavailable("the configuration no longer lists this node's key"));
         }
         self.require(
-            find_role(&self.served, &self.caller)? == self.role,
+            find_role::<Role>(&self.served, &self.caller)? == self.role,
             "the key's role has changed",
         )
     }
 
     pub fn require(&self, is_allowed: bool, rule: &str) -> Result<(), Status> {
         is_allowed.then_some(()).ok_or_else(|| Status::permission_denied(rule))
-    }
-
-    /// Members read only their own payloads.
-    pub fn may_read(role: ClientRole, member_id: MemberId) -> bool {
-        role == ClientRole::Member(member_id) || matches!(role, ClientRole::Auditor(_))
     }
 
     /// P3: waits until the ledger has at least the size that the client asks for.
@@ -224,11 +237,8 @@ fn get_caller<T>(request: &Request<T>) -> Arc<Caller> {
     request.extensions().get::<Arc<Caller>>().expect("every connection has a caller").clone()
 }
 
-fn find_role(served: &ServedLedger, caller: &Caller) -> Result<ClientRole, Status> {
-    served
-        .membership
-        .get_committee()
-        .find_role(&caller.key)
+fn find_role<Role: CallerRole>(served: &ServedLedger, caller: &Caller) -> Result<Role, Status> {
+    Role::find_role(&served.membership.get_committee(), &caller.key)
         .ok_or_else(|| Status::permission_denied("the key is not registered"))
 }
 

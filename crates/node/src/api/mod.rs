@@ -4,6 +4,7 @@ mod admin;
 mod append;
 mod authentication;
 mod call;
+mod challenge;
 mod connection;
 mod framed;
 mod framed_reads;
@@ -177,7 +178,7 @@ impl Ledger for Service {
         &self,
         request: Request<GetEvidenceRequest>,
     ) -> Reply<GetEvidenceResponse> {
-        let _call = Call::start(&self.served, &request)?;
+        let _call = <Call>::start(&self.served, &request)?;
         Ok(Response::new(self.admin.get_evidence()))
     }
 
@@ -212,8 +213,9 @@ impl Ledger for Service {
         request: Request<ChallengeHistoryRequest>,
     ) -> Reply<ChallengeHistoryResponse> {
         let call = Call::start(&self.served, &request)?;
-        let verifier = &self.admin.copy_verifier;
-        Ok(Response::new(admin::challenge_history(call, verifier, request.into_inner()).await?))
+        Ok(Response::new(
+            self.admin.copy_verifiers.answer_challenge(call, request.into_inner()).await?,
+        ))
     }
 
     async fn set_fault(&self, request: Request<SetFaultRequest>) -> Reply<SetFaultResponse> {

@@ -9,6 +9,7 @@ mod correction;
 mod damage_list;
 mod discovery;
 mod error;
+mod eviction_gate;
 mod failing_object;
 mod inventory;
 mod manifest;
@@ -35,16 +36,16 @@ use object_store::{MultipartId, ObjectStore};
 use parking_lot::{Mutex, RwLock};
 
 pub(crate) use branch::Branch;
-use bucket::Bucket;
-pub(crate) use bucket::PendingRequest;
+use bucket::{Bucket, PendingRequest};
 use correction::ByteCorrection;
 use damage_list::StoredDamageList;
 pub use error::{ArchiveError, ArchiveFault};
+pub(crate) use eviction_gate::{EvictionGate, EvictionPermission};
 use failing_object::ThrottledPart;
 use manifest::ManifestFiles;
 pub(crate) use manifest::{FileSet, Manifest};
 use owner::Owner;
-pub use owner::initialize_archive;
+pub use owner::{initialize_archive, read_archive_id};
 use read::{ChunkCache, ReadGate};
 use saved_status::SavedStatus;
 pub(crate) use sequential::SequentialReader;
@@ -140,6 +141,12 @@ pub struct ArchiveStatus {
 }
 
 impl ArchiveStatus {
+    /// Grows whenever a damaged object is found or restored.
+    pub(crate) fn count_damage_events(&self) -> u64 {
+        let faults = ArchiveFault::ALL.into_iter().filter(|fault| fault.is_damage());
+        self.restored_file_total + faults.map(|fault| self.get_error_total(fault)).sum::<u64>()
+    }
+
     pub fn get_error_total(&self, fault: ArchiveFault) -> u64 {
         self.error_totals[fault as usize]
     }
@@ -260,7 +267,7 @@ impl Archive {
         self.files.read().get_segment_end() > 0
     }
 
-    pub fn get_failed_owner_check_count(&self) -> u64 {
+    fn get_failed_owner_check_count(&self) -> u64 {
         self.failed_owner_check_count.load(Ordering::Relaxed)
     }
 

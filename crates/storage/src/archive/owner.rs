@@ -5,6 +5,7 @@
 //! ledger, the node and that ID. The archiver checks both after each transfer, before it records, deletes
 //! or restores anything.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -13,7 +14,10 @@ use nuvale_types::{ArchiveId, Digest, LedgerId, generate_random_bytes};
 use object_store::PutMode;
 
 use super::bucket::Bucket;
-use super::{Archive, ArchiveError, ArchiveFault, ArchiveOptions, ArchiveWriter, Branch};
+use super::{
+    Archive, ArchiveError, ArchiveFault, ArchiveOptions, ArchiveWriter, Branch, COMMAND_TIMEOUT,
+    Manifest, SavedStatus,
+};
 use crate::file_id::{FileId, LOG_DIRECTORY};
 use crate::layout::LogPart;
 use crate::{StorageError, file};
@@ -59,6 +63,27 @@ pub fn initialize_archive(
     let (owned, owner) =
         (bucket.clone(), Owner { ledger_id, node_name: options.node_name.clone() });
     bucket.spawn_request(async move { owned.write_owner(&owner).await }).wait_for_result()
+}
+
+/// The ID of the archive of a data directory that no node may be able to open. `None` if it has none, or if
+/// its node has not identified it and it is unreachable now.
+pub fn read_archive_id(data_directory: &Path) -> Result<Option<ArchiveId>, StorageError> {
+    let parts = [LogPart::First].into_iter().chain(LogPart::list_joined(data_directory)?);
+    let mut saved_ids =
+        parts.filter_map(|part| SavedStatus::read(data_directory, part).ok()?.archive_id);
+    if let Some(archive_id) = saved_ids.find(|id| id.instance_id.is_some()) {
+        return Ok(Some(archive_id));
+    }
+    let Some(manifest) = Manifest::read_all(data_directory).unwrap_or_default().pop() else {
+        return Ok(None);
+    };
+    let bucket = Bucket::new(&manifest.url, COMMAND_TIMEOUT, None)?;
+    let owned = bucket.clone();
+    let request = bucket.spawn_request(async move { owned.find_text(INSTANCE_ID_OBJECT).await });
+    match request.wait_for_result() {
+        Err(error) if error.fault.is_transient() => Ok(None),
+        instance_id => Ok(instance_id?.map(|id| bucket.build_archive_id(Some(&id)))),
+    }
 }
 
 impl Bucket {

@@ -1,6 +1,8 @@
 //! J5: reads every segment and archived table on request, before an operator relies on this copy.
 //!
 //! A pass reports damage like the scrubber. So once it has ended, a ledger without known damage is complete.
+//! The passes of one nonce form a *verification*, and each skips the sealed files that an earlier one has read.
+//! It exists only in memory, so it ends at any wipe, join or restore. Later damage ends it too.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -10,18 +12,17 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::Sender;
 use nuvale_types::Digest;
 use parking_lot::Mutex;
-use quick_cache::sync::Cache;
 
 use super::pacer::{Interruption, Pacer, StopSignal};
 use super::scrubber::MAX_DEFAULT_BYTES_PER_SECOND;
-use super::{Ledger, SampledAnswer};
+use super::{Ledger, SampledAnswer, StorageStatus};
+use crate::archive::{Branch, FileSet};
 use crate::file_id::FileId;
 use crate::worker::lower_thread_priority;
 
-/// A pass ends, and its result is dropped, if nobody has polled it for this long.
+/// A pass ends if nobody has polled it for this long.
 const POLL_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_RUNNING_PASSES: usize = 8;
-const MAX_RETAINED_ANSWERS: usize = 256;
+const MAX_VERIFICATIONS: usize = 64;
 /// A step is repeated while its pass is polled. Its error is reported after this many retries.
 const RETRY_COUNT: usize = 3;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,24 +41,40 @@ struct PassState {
     polled_at: Instant,
     is_running: bool,
     outcome: Result<VerificationProgress, VerificationError>,
+    answer: Option<SampledAnswer>,
 }
 
 struct Pass {
+    size: u64,
     state: Arc<Mutex<PassState>>,
     /// Dropping it stops the thread, which is not joined because the archive may hang.
-    _stop: Sender<Infallible>,
+    stop: Option<Sender<Infallible>>,
+}
+
+/// The files that a verification has read, by the index of their store.
+type VerifiedFiles = Arc<Mutex<HashMap<usize, FileSet>>>;
+
+struct Verification {
+    pass: Pass,
+    files: VerifiedFiles,
+    /// The result of [`CopyVerifier::find_copy_id`] when a pass first was complete.
+    copy_id: Option<u64>,
 }
 
 pub struct CopyVerifier {
     ledger: Arc<Ledger>,
-    passes: Mutex<HashMap<Digest, Pass>>,
-    /// By nonce and size. They outlast their passes, because a challenge is repeated once other nodes have answered.
-    answers: Arc<Cache<(Digest, u64), SampledAnswer>>,
+    max_running_passes: usize,
+    /// By nonce.
+    verifications: Mutex<HashMap<Digest, Verification>>,
 }
 
 impl CopyVerifier {
     pub fn new(ledger: Arc<Ledger>) -> Self {
-        Self { ledger, passes: Mutex::default(), answers: Cache::new(MAX_RETAINED_ANSWERS).into() }
+        Self::with_max_passes(ledger, MAX_VERIFICATIONS)
+    }
+
+    pub fn with_max_passes(ledger: Arc<Ledger>, max_running_passes: usize) -> Self {
+        Self { ledger, max_running_passes, verifications: Mutex::default() }
     }
 
     /// The first call with `nonce` starts a pass, so no result rests on an earlier read. Does not block.
@@ -67,42 +84,89 @@ impl CopyVerifier {
 
     /// The answer of a finished pass, for [`super::LedgerReader::repeat_challenge`].
     pub fn find_answer(&self, nonce: Digest, size: u64) -> Option<SampledAnswer> {
-        self.answers.get(&(nonce, size))
+        let verifications = self.verifications.lock();
+        let pass = &verifications.get(&nonce).filter(|it| it.pass.size == size)?.pass;
+        pass.state.lock().answer.clone()
     }
 
     /// Like [`Self::poll_pass`]. The pass ends by answering the challenge for `size`, because its reads of a
-    /// slow archive can outlast a request.
+    /// slow archive can outlast a request. Another size starts another pass.
     pub fn poll_challenge(
         &self,
         nonce: Digest,
         size: u64,
     ) -> Result<VerificationProgress, VerificationError> {
-        let mut passes = self.passes.lock();
-        passes.retain(|_, pass| pass.state.lock().polled_at.elapsed() < POLL_TIMEOUT);
-        if let Some(pass) = passes.get(&nonce) {
-            let mut state = pass.state.lock();
-            state.polled_at = Instant::now();
-            return state.outcome.clone();
+        let mut verifications = self.verifications.lock();
+        let (mut files, mut copy_id) = Default::default();
+        if let Some(known) = verifications.get_mut(&nonce) {
+            let mut state = known.pass.state.lock();
+            let current_id = self.find_copy_id();
+            let is_changed = known.copy_id.zip(current_id).is_some_and(|(old, new)| old != new);
+            if is_changed || known.pass.size != size {
+                known.pass.stop = None;
+            } else if known.pass.stop.is_some() && (state.is_running || state.answer.is_some()) {
+                state.polled_at = Instant::now();
+                known.copy_id = known.copy_id.or(current_id.filter(|_| state.answer.is_some()));
+                return state.outcome.clone();
+            }
+            // One thread at a time, however often the size changes.
+            if state.is_running {
+                return Ok(VerificationProgress::default());
+            }
+            if !is_changed {
+                (files, copy_id) = (known.files.clone(), known.copy_id);
+            }
         }
-        if self.ledger.find_history_status().is_some_and(|history| !history.is_complete) {
-            return Err(VerificationError("it has not yet fetched the whole history".into()));
-        }
-        if passes.values().filter(|it| it.state.lock().is_running).count() >= MAX_RUNNING_PASSES {
-            return Err(VerificationError(format!("{MAX_RUNNING_PASSES} passes are running")));
-        }
-        passes.insert(nonce, self.start_pass(nonce, size)?);
+        self.admit_pass(&mut verifications)?;
+        let pass = self.start_pass(nonce, size, VerifiedFiles::clone(&files))?;
+        verifications.insert(nonce, Verification { pass, files, copy_id });
         Ok(VerificationProgress::default())
     }
 
-    fn start_pass(&self, nonce: Digest, size: u64) -> Result<Pass, VerificationError> {
-        let outcome = Ok(VerificationProgress::default());
+    /// Changes with each damage, which suggests more that nothing has read. `None` until that is repaired.
+    fn find_copy_id(&self) -> Option<u64> {
+        let status = self.ledger.get_status();
+        let archive_count = status.archive.map_or(0, |archive| archive.count_damage_events());
+        (!status.has_damage()).then_some(status.found_damage_total + archive_count)
+    }
+
+    /// Fails unless another pass may start. Forgets the oldest verification if there are too many.
+    fn admit_pass(
+        &self,
+        verifications: &mut HashMap<Digest, Verification>,
+    ) -> Result<(), VerificationError> {
+        if self.ledger.find_history_status().is_some_and(|history| !history.is_complete) {
+            return Err(VerificationError("it has not yet fetched the whole history".into()));
+        }
+        let mut idle = Vec::new();
+        for (nonce, verification) in verifications.iter() {
+            let state = verification.pass.state.lock();
+            idle.extend((!state.is_running).then_some((state.polled_at, *nonce)));
+        }
+        if verifications.len() - idle.len() >= self.max_running_passes {
+            return Err(VerificationError(format!(
+                "{} passes are running",
+                self.max_running_passes
+            )));
+        }
+        let oldest = idle.iter().min().filter(|_| verifications.len() >= MAX_VERIFICATIONS);
+        oldest.iter().for_each(|(_, nonce)| drop(verifications.remove(nonce)));
+        Ok(())
+    }
+
+    fn start_pass(
+        &self,
+        nonce: Digest,
+        size: u64,
+        files: VerifiedFiles,
+    ) -> Result<Pass, VerificationError> {
         let state = Arc::new(Mutex::new(PassState {
             polled_at: Instant::now(),
             is_running: true,
-            outcome,
+            outcome: Ok(VerificationProgress::default()),
+            answer: None,
         }));
-        let (sender, stop) = crossbeam_channel::bounded(0);
-        let (ledger, answers) = (self.ledger.clone(), self.answers.clone());
+        let ((sender, stop), ledger) = (crossbeam_channel::bounded(0), self.ledger.clone());
         let mut runner = PassRunner {
             state: state.clone(),
             stop: StopSignal(stop),
@@ -111,22 +175,15 @@ impl CopyVerifier {
         };
         let run = move || {
             lower_thread_priority();
-            let outcome = match runner.run_pass(&ledger, nonce, size) {
-                Ok(answer) => {
-                    answers.insert((nonce, size), answer);
-                    Ok(VerificationProgress {
-                        verified_bytes: runner.verified_bytes,
-                        is_finished: true,
-                    })
-                }
-                Err(_) => Err(VerificationError("it was cancelled".into())),
-            };
+            let answer = runner.run_pass(&ledger, &files, nonce, size).ok();
+            let (verified_bytes, is_finished) = (runner.verified_bytes, answer.is_some());
             let mut state = runner.state.lock();
-            (state.is_running, state.outcome) = (false, outcome);
+            state.outcome = Ok(VerificationProgress { verified_bytes, is_finished });
+            (state.is_running, state.answer) = (false, answer);
         };
         (std::thread::Builder::new().name("verify-copy".into()).spawn(run))
             .map_err(|error| VerificationError(format!("cannot start a thread: {error}")))?;
-        Ok(Pass { state, _stop: sender })
+        Ok(Pass { size, state, stop: Some(sender) })
     }
 }
 
@@ -145,18 +202,26 @@ impl PassRunner {
     fn run_pass(
         &mut self,
         ledger: &Ledger,
+        verified_files: &VerifiedFiles,
         nonce: Digest,
         size: u64,
     ) -> Result<SampledAnswer, Interruption> {
         // A commit is readable before it is written, and a full disk may never write it.
         let (committed_end, stop) = (ledger.index.read().committed_end, self.stop.clone());
         self.run_step(|_| Ok(ledger.log.wait_until_durable(committed_end)?))?;
-        for store in ledger.iter_stores() {
+        for (index, store) in ledger.iter_stores().enumerate() {
+            let known_files = verified_files.lock().entry(index).or_default().clone();
+            let last_index = store.get_checkable_end().segment;
             let archived_files = store.tiers().get_archived_files();
             let tables =
                 archived_files.iter_files().filter(|it| matches!(it, FileId::Table { .. }));
-            for file in (0..=store.get_checkable_end().segment).map(FileId::Segment).chain(tables) {
+            let files = (0..=last_index).map(FileId::Segment).chain(tables);
+            for file in files.filter(|file| !known_files.contains(*file)) {
                 self.run_step(|record_read| store.verify_file(file, &stop, record_read))?;
+                // The last segment may grow.
+                if file != FileId::Segment(last_index) {
+                    verified_files.lock().entry(index).or_default().insert(file, Branch::ROOT);
+                }
             }
             self.run_step(|_| Ok(store.restore_manifest_files()?))?;
         }
@@ -217,5 +282,12 @@ impl Ledger {
             self.verify_object(archive, file, stop, record_read)?;
         }
         Ok(())
+    }
+}
+
+impl StorageStatus {
+    /// Whether known damage, on the disk or in the archive, is not yet repaired.
+    pub fn has_damage(&self) -> bool {
+        self.has_local_damage() || self.archive.is_some_and(|it| it.damaged_file_count > 0)
     }
 }

@@ -327,3 +327,29 @@ fn a_repeated_challenge_finds_damage_that_followed_its_pass() {
     reader.repeat_challenge(&answer).unwrap_err();
     assert!(ledger.get_status().has_local_damage());
 }
+
+#[test]
+fn a_verification_reads_only_new_segments_until_the_node_finds_damage() {
+    let (mut history, directory) = (History::with_blocks(400), tempfile::tempdir().unwrap());
+    history.write_to(directory.path(), 0);
+    let mut node = TestNode::open(directory.path(), build_options());
+    let verifier = nuvale_storage::CopyVerifier::new(node.storage.ledger.clone());
+    let run_pass = |node: &TestNode| {
+        let poll_pass =
+            || verifier.poll_challenge(nuvale_types::Digest::ZERO, node.get_size()).unwrap();
+        wait_until("the pass ends", || poll_pass().is_finished);
+        poll_pass().verified_bytes
+    };
+    let full_bytes = run_pass(&node);
+    history.add_blocks(100);
+    node.commit(node.get_missing(&history));
+    assert!((full_bytes / 5..full_bytes * 2 / 3).contains(&run_pass(&node)));
+
+    overwrite_bytes(&get_segment_path(directory.path(), 1), 5000, &[0; 100]);
+    read_all_leaves(&node.storage.ledger).unwrap_err();
+    wait_until("the damage is repaired", || {
+        node.repair_from(&history);
+        !node.storage.ledger.get_status().has_damage()
+    });
+    assert!(run_pass(&node) > full_bytes);
+}

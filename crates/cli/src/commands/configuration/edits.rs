@@ -33,6 +33,9 @@ pub struct Edits {
     /// Make standby node I a voting node
     #[arg(long, value_name = "I")]
     promote: Vec<NodeId>,
+    /// Make voting node I a standby node. Unlike a removal, this needs no check of the copies
+    #[arg(long, value_name = "I")]
+    demote: Vec<NodeId>,
     /// Remove node OLD, and promote standby node NEW
     #[arg(long, value_name = "OLD=NEW", value_parser = parse_replacement)]
     replace: Vec<(NodeId, NodeId)>,
@@ -127,6 +130,11 @@ impl Edits {
             configuration.nodes.push(standby.with_context(|| {
                 format!("node {node_id} is not a standby node; add it with --add first")
             })?);
+        }
+        for &node_id in &self.demote {
+            let voter = configuration.nodes.extract_if(.., |node| node.id == node_id).next();
+            let voter = voter.with_context(|| format!("node {node_id} is not a voting node"))?;
+            configuration.standby_nodes.push(voter);
         }
         for &node_id in self.remove.iter().chain(&old_ids) {
             get_node(configuration, node_id)?;

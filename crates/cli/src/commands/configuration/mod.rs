@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use nuvale_api::epoch_file::{extend_epoch_file, get_epoch_file};
 use nuvale_api::files::{create_file, read_key_file};
-use nuvale_client::{Client, Error as ClientError};
+use nuvale_client::Client;
 use nuvale_types::{ConfigurationChange, ConfigurationRecord, EpochChain};
 
 pub use self::diff::describe_quorums;
@@ -80,9 +80,6 @@ enum Command {
         /// The proposal file
         #[arg(value_name = "PROPOSAL")]
         path: PathBuf,
-        /// Remove nodes only if this many copies of the whole ledger remain [default: max_faulty + 1]
-        #[arg(long, value_name = "N")]
-        min_history_copies: Option<usize>,
         #[command(flatten)]
         client: ClientOptions,
     },
@@ -118,9 +115,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Command::Sign { key, proposal } => sign_proposal(&proposal, &key),
         Command::Merge { proposal, copies } => merge_proposals(&proposal, &copies),
-        Command::Submit { path, min_history_copies, client } => {
-            block_on(submit_change(&client, &path, min_history_copies))
-        }
+        Command::Submit { path, client } => block_on(submit_change(&client, &path)),
     }
 }
 
@@ -203,11 +198,7 @@ fn merge_proposals(options: &ProposalOptions, copies: &[PathBuf]) -> anyhow::Res
 }
 
 /// Repeating the command after an unknown outcome is safe.
-async fn submit_change(
-    options: &ClientOptions,
-    path: &Path,
-    min_history_copies: Option<usize>,
-) -> anyhow::Result<()> {
+async fn submit_change(options: &ClientOptions, path: &Path) -> anyhow::Result<()> {
     let proposal = Proposal::read(path, &mut options.cluster.load_epochs()?)?;
     let Action::Change(change) = proposal.action().clone() else {
         bail!("{path:?} is a recovery plan or a loss, which `nuvale recovery install` applies");
@@ -223,7 +214,7 @@ async fn submit_change(
     if client.cluster().get_committee().epoch() < next.epoch {
         proposal.check_identities()?;
     }
-    let result = client.change_configuration_with(&record, min_history_copies).await;
+    let result = client.change_configuration(&record).await;
     let epochs = client.cluster().get_epochs();
     if let Ok(committee) = epochs.get_committee(next.epoch) {
         ensure!(
@@ -235,12 +226,7 @@ async fn submit_change(
             print_progress(format_args!("warning: cannot save the epoch proofs: {error:#}"));
         }
     }
-    result.map_err(|error| match error {
-        ClientError::UnsafeChange(cause) => {
-            ClientError::UnsafeChange(cause.replace("min_history_copies", "--min-history-copies"))
-        }
-        error => error,
-    })?;
+    result?;
     let size = epochs.get_committee(next.epoch)?.genesis_block().checkpoint.size;
     print_line(format_args!("epoch {} started at position {size}", next.epoch))
 }

@@ -140,12 +140,14 @@ async fn a_removal_passes_although_the_samples_of_its_challenge_outlast_the_time
     cluster.node_variables = server.list_variables();
     configure_archive(&cluster, &format!("s3://{BUCKET}/prefix"), "scrub_bytes_per_second = 0")
         .await;
+    // The removal needs this node's disk and the shared bucket.
+    fs::remove_file(cluster.get_directory().get_settings_file(NodeId(0))).unwrap();
     cluster.start_and_wait().await;
     cluster.append_lines(0, &format!("{}\n", "x".repeat(60_000)).repeat(64)).await;
     // A restart replays no block of an ended epoch, so those are archived.
     cluster.change_configuration("--max-streams-per-member 9").await;
     cluster.append_lines(0, &format!("{}\n", "y".repeat(60_000)).repeat(2)).await;
-    for node_id in cluster.list_nodes() {
+    for node_id in cluster.list_nodes().into_iter().skip(1) {
         wait_for_metric(&cluster, node_id, "stored_bytes", 3e6).await;
         wait_until("the entries are evicted", async || {
             cluster.read_metric(node_id, "nuvale_archive_local_bytes").await < 1e6
@@ -160,7 +162,7 @@ async fn a_removal_passes_although_the_samples_of_its_challenge_outlast_the_time
     let node_ids = cluster.list_nodes();
     restart_nodes(&mut cluster, &node_ids).await;
     cluster.prepare_change("--remove 4").await;
-    let submit = "configuration submit change.json --min-history-copies 1 --timeout 8s";
+    let submit = "configuration submit change.json --timeout 8s";
     cluster.run_as_operator(submit).await;
 }
 

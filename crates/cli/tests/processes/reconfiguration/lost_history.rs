@@ -377,10 +377,11 @@ async fn the_holder_of_later_lost_blocks_is_not_removed_while_it_is_down() {
     }
     wait_for_complete_copies(&cluster, &[0, 1, 5, 6]).await;
     let submit = cluster.invoke_as_operator("configuration submit --timeout 10s change.json");
-    submit.expect_error(1, "node 4 may hold lost entries").await;
-    cluster
-        .run_as_operator("configuration submit --timeout 60s --min-history-copies 0 change.json")
-        .await;
+    submit.expect_error(1, "lacks lost entries that node 4 may hold").await;
+    let wipe = crate::wipe::invoke_wipe(&cluster, NodeId(4), "10s");
+    wipe.expect_error(1, "lacks lost entries that node 4 may hold").await;
+    fs::remove_file(cluster.resolve_path("change.json")).unwrap();
+    cluster.change_configuration("--demote 4 --promote 6").await;
 }
 
 #[tokio::test]
@@ -388,9 +389,12 @@ async fn the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed() {
     let cluster = restore_later_lost_blocks().await;
     cluster.prepare_change("--replace 4=6").await;
     let submit = cluster.invoke_as_operator("configuration submit --timeout 15s change.json");
-    submit.expect_error(1, "node 0 lacks lost entries that another node has").await;
+    submit.expect_error(1, "node 0 lacks lost entries that node 4 may hold").await;
     let status = cluster.invoke_as_operator("status --verify --node 0");
     status.expect_error(1, "node 0 lacks lost entries that another node has").await;
+    let wipe = crate::wipe::invoke_wipe(&cluster, NodeId(4), "15s");
+    wipe.expect_error(1, "node 0 lacks lost entries that node 4 may hold").await;
+    crate::wipe::invoke_wipe(&cluster, NodeId(6), "60s").run().await.expect_exit_code(0);
 }
 
 #[tokio::test]
@@ -409,9 +413,9 @@ async fn a_copy_that_lacks_as_many_other_entries_does_not_replace_the_holder() {
     let status = cluster.invoke_as_operator("status --verify --node 5 --timeout 60s");
     status.expect_error(1, "node 5 lacks lost entries that another node has").await;
     cluster.prepare_change("--replace 4=6").await;
-    let submit = "configuration submit --timeout 60s --min-history-copies 1 change.json";
+    let submit = "configuration submit --timeout 60s change.json";
     let submit = cluster.invoke_as_operator(submit);
-    submit.expect_error(1, "node 5 lacks lost entries that another node has").await;
+    submit.expect_error(1, "node 5 lacks lost entries that node 4 may hold").await;
 }
 
 /// Node 5 misses the statuses that precede the challenge, and then answers the challenge.
@@ -420,15 +424,12 @@ async fn a_node_that_restarts_during_a_removal_is_compared_with_the_holder_of_lo
     let mut cluster = restore_later_lost_blocks().await;
     cluster.prepare_change("--replace 4=6").await;
     cluster.stop_nodes(&[NodeId(5)]).await.unwrap();
-    let submit = "configuration submit --timeout 60s --min-history-copies 1 change.json";
+    let submit = "configuration submit --timeout 60s change.json";
     let submit = cluster.invoke_as_operator(submit);
-    tokio::join!(
-        submit.expect_error(1, "node 5 lacks lost entries that another node has"),
-        async {
-            tokio::time::sleep(Duration::from_secs(3)).await;
-            cluster.start_node(NodeId(5)).unwrap();
-        }
-    );
+    tokio::join!(submit.expect_error(1, "node 5 lacks lost entries that node 4 may hold"), async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        cluster.start_node(NodeId(5)).unwrap();
+    });
 }
 
 /// Returns once all nodes have copied a backup that has only the first lost blocks. Node 5 is then killed.

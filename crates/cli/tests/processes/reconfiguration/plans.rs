@@ -88,9 +88,7 @@ async fn a_plan_refuses_a_pending_change_with_too_few_survivors_whether_or_not_i
 
 async fn commit_pending_removal(cluster: &mut TestCluster) {
     cluster.start_all_nodes().unwrap();
-    cluster
-        .run_as_operator("configuration submit --timeout 60s --min-history-copies 0 change.json")
-        .await;
+    cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
 }
 
 /// Installs both plans, and starts the nodes. The removed survivors return.

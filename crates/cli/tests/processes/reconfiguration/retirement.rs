@@ -99,19 +99,6 @@ async fn a_change_that_retires_the_submitters_key_is_not_reported_as_refused() {
 }
 
 #[tokio::test]
-async fn the_sdk_and_the_command_name_their_own_option_for_history_copies() {
-    let mut cluster = TestCluster::start(5).await;
-    cluster.wait_until_ready(TIMEOUT).await.unwrap();
-    cluster.prepare_change("--remove 4").await;
-    let submit = "configuration submit --timeout 60s --min-history-copies 5 change.json";
-    cluster.invoke_as_operator(submit).expect_error(1, " --min-history-copies").await;
-    let options = ClientOptions { timeout: TIMEOUT, ..Default::default() };
-    let client = cluster.create_client(&cluster.resolve_path("operators/0.key"), options).unwrap();
-    let error = client.change_configuration_with(&read_record(&cluster), Some(5)).await;
-    assert!(error.unwrap_err().to_string().contains(" min_history_copies"));
-}
-
-#[tokio::test]
 async fn a_node_with_only_its_enclave_key_retired_is_removed() {
     let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(3));
     let part = cluster.run_as_operator("keygen rotate --cluster-dir . --node 3").await;

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use super::eviction_gate::{EvictionGate, Permission};
 use super::unlinked::free_in_steps;
 use super::{MAX_FILES_PER_ROUND, RateLimit};
-use crate::archive::Archive;
+use crate::archive::{Archive, EvictionGate, EvictionPermission};
 use crate::file_id::FileId;
 use crate::index::TableId;
 use crate::ledger::pacer::{Interruption, Pacer, StopSignal};
@@ -23,7 +22,7 @@ const FREE_STEP_INTERVAL: Duration = Duration::from_millis(8);
 
 pub(super) struct Evictor {
     archive: Arc<Archive>,
-    gate: Arc<EvictionGate>,
+    gate: EvictionGate,
     stop: StopSignal,
     pub pacer: Pacer,
     rate_limit: RateLimit,
@@ -34,7 +33,7 @@ pub(super) struct Evictor {
 impl Evictor {
     pub fn new(
         archive: Arc<Archive>,
-        gate: Arc<EvictionGate>,
+        gate: EvictionGate,
         stop: StopSignal,
         options: &ArchiveOptions,
         rate_limit: RateLimit,
@@ -82,10 +81,10 @@ impl Evictor {
             if self.archive.damaged_files.lock().contains_key(&file) {
                 continue;
             }
-            match self.gate.check_eviction(&self.archive, file)? {
-                Permission::Granted => {}
-                Permission::AwaitingRestoration => continue,
-                Permission::AwaitingListing => break,
+            match self.gate.check_eviction(file)? {
+                EvictionPermission::Granted => {}
+                EvictionPermission::AwaitingRestoration => continue,
+                EvictionPermission::AwaitingListing => break,
             }
             if self.find_fault(ledger, file)?.is_none() {
                 // Otherwise a start after a crash would need the archive for the headers of `archived`.
@@ -111,7 +110,7 @@ impl Evictor {
         let fault = ledger.verify_object(&self.archive, file, &self.stop, limit_rate)?;
         self.archive.check_owner()?;
         if fault == Some(ArchiveFault::Missing) {
-            self.gate.report_missing_file(&self.archive, file);
+            self.gate.report_missing_file(file);
         }
         Ok(fault)
     }

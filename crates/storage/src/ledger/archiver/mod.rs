@@ -4,7 +4,6 @@
 //! between any two steps only repeats one of them.
 
 mod evict;
-mod eviction_gate;
 mod foreign_objects;
 mod part;
 mod restore;
@@ -20,12 +19,11 @@ use std::time::{Duration, Instant};
 use nuvale_types::Epoch;
 
 use self::evict::Evictor;
-use self::eviction_gate::EvictionGate;
 pub(super) use self::part::ArchivedPart;
 pub(super) use self::verify::verify_archived_file;
 use super::Ledger;
 use super::pacer::{Interruption, Pacer, StopSignal};
-use crate::archive::{Archive, ArchiveWriter, Branch};
+use crate::archive::{Archive, ArchiveWriter, Branch, EvictionGate};
 use crate::file_id::{FileId, INDEX_DIRECTORY, LOG_DIRECTORY, get_file_pages};
 use crate::index::TableId;
 use crate::snapshot::{SEGMENTS_PER_SNAPSHOT, Snapshot, SnapshotBounds};
@@ -100,13 +98,11 @@ pub(super) fn start_archiver(parts: Vec<ArchivedPart>) -> Result<Worker<Infallib
         return start_archive_identifier(parts);
     }
     let outage_monitor = start_outage_monitor(&parts)?;
-    let gate = Arc::new(EvictionGate::new(parts.iter().map(|part| part.archive.clone())));
     Worker::spawn("archiver", crossbeam_channel::bounded(0), move |stop| {
         let _outage_monitor = outage_monitor;
         lower_thread_priority();
         let stop = StopSignal(stop);
-        let mut archivers =
-            Vec::from_iter(parts.into_iter().map(|it| Archiver::new(it, &gate, &stop)));
+        let mut archivers = Vec::from_iter(parts.into_iter().map(|it| Archiver::new(it, &stop)));
         while run_due_rounds(&mut archivers, &stop).is_ok() {}
     })
 }
@@ -193,7 +189,7 @@ fn unlist_intact_files(
 }
 
 impl Archiver {
-    fn new(part: ArchivedPart, gate: &Arc<EvictionGate>, stop: &StopSignal) -> (Self, Evictor) {
+    fn new(part: ArchivedPart, stop: &StopSignal) -> (Self, Evictor) {
         let ArchivedPart { ledger, archive, writer, options } = part;
         let segment_bytes = options.segment_bytes.into();
         let (mut writer, options) = writer.zip(options.archive).expect("archiving is on");
@@ -201,8 +197,8 @@ impl Archiver {
             RateLimit { max_bytes_per_second: options.max_bytes_per_second, segment_bytes };
         let next_bounds = ledger.snapshot_bounds.lock().clone();
         writer.stop = stop.0.clone();
-        let evictor =
-            Evictor::new(archive.clone(), gate.clone(), stop.clone(), &options, rate_limit);
+        let gate = EvictionGate::new(archive.clone(), &ledger.space().directory);
+        let evictor = Evictor::new(archive.clone(), gate, stop.clone(), &options, rate_limit);
         let mut archiver = Self {
             ledger,
             archive,

@@ -1,0 +1,142 @@
+//! `nuvale wipe`: erases a node's copy of the ledger once enough others are verified (J5).
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Context;
+use nuvale_api::epoch_file::read_epochs;
+use nuvale_api::files::{read_key_file, replace_file};
+use nuvale_client::{Client, ClientOptions, Cluster, WipeCheck};
+use nuvale_node::get_restore_marker_file;
+use nuvale_storage::{LockedDirectory, LogReader, read_archive_id};
+use nuvale_types::{LedgerId, NodeId};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::node::NodeLocation;
+use crate::exit::ClassifyError;
+use crate::options::TimeoutOption;
+use crate::output::print_progress;
+
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Erase a node's copy of the ledger, if enough other copies are intact
+///
+/// Run it on the node's machine, as its user. The node may run, or be unable to start. More than max_faulty
+/// other nodes first read their whole copies, which takes at least an hour per TB. The command then stops
+/// the node with SIGTERM, checks those copies again, and erases the log and the index. It keeps the
+/// counter, the evidence and the archive's objects. At its next start, the node fetches the ledger again.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  nuvale wipe --cluster-dir ledger --node 3")]
+pub struct Arguments {
+    #[command(flatten)]
+    location: NodeLocation,
+    /// An operator's key, for a node that was removed or has lost its keys [default: the node's host key]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    timeout: TimeoutOption,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let (node_id, path) = (arguments.location.node_id, arguments.location.get_data_directory()?);
+    let client = create_client(&arguments).or_usage_error()?;
+    check_directory(&path, client.cluster().get_epochs().ledger_id()).or_usage_error()?;
+    let directory = LockedDirectory::try_lock(&path).or_usage_error()?;
+    if !directory.as_ref().map_or(Ok(false), LockedDirectory::finish_wipe)? {
+        // A node may start during the verification.
+        drop(directory);
+        let directory = check_other_copies(&client, node_id, &path).await?;
+        // R2: the counter stays, and the log no longer has the blocks that it has voted for.
+        let marker_file = get_restore_marker_file(&path);
+        replace_file(&marker_file, &[])
+            .with_context(|| format!("cannot create {marker_file:?}"))?;
+        directory.erase_copy().context("the wipe may be unfinished: repeat the command")?;
+    }
+    print_progress(format_args!("erased the copy of node {node_id}: start it to fetch the ledger"));
+    Ok(())
+}
+
+fn create_client(arguments: &Arguments) -> anyhow::Result<Client> {
+    let directory = arguments.location.get_directory();
+    let epochs =
+        read_epochs(directory.get_cluster_file()).context("cannot load the cluster file")?;
+    let host_key_file = directory.get_host_key_file(arguments.location.node_id);
+    let key_file = arguments.key.as_ref().unwrap_or(&host_key_file);
+    let key = read_key_file(key_file).context("cannot load the key")?;
+    let options = ClientOptions { timeout: arguments.timeout.duration, ..Default::default() };
+    Ok(Client::new(Cluster::from_epochs(epochs), key, options))
+}
+
+/// A log that is too damaged to name its ledger passes.
+fn check_directory(path: &Path, expected: LedgerId) -> anyhow::Result<()> {
+    anyhow::ensure!(path.is_dir(), "{path:?} is no directory: check --node and --state-dir");
+    let actual = LogReader::open(path).map_or(expected, |log| log.ledger_id());
+    anyhow::ensure!(actual == expected, "{path:?} holds ledger {actual}, expected {expected}");
+    Ok(())
+}
+
+/// Returns the lock under which the copies were confirmed.
+async fn check_other_copies(
+    client: &Client,
+    node_id: NodeId,
+    path: &Path,
+) -> anyhow::Result<LockedDirectory> {
+    let archive_id = read_archive_id(path)
+        .context("cannot identify the node's archive: set the node's AWS_ variables")
+        .or_usage_error()?;
+    let mut check = WipeCheck::new(client, node_id, archive_id);
+    check.update_own_gaps(!list_node_processes(path).is_empty()).await;
+    check.verify_other_copies().await.context("nothing was erased")?;
+    // The node may have got a backup during the verification.
+    check.update_own_gaps(!list_node_processes(path).is_empty()).await;
+    let directory = stop_node(path).await?;
+    let result = check.confirm_other_copies().await;
+    result.with_context(|| format!("nothing was erased, and node {node_id} is stopped"))?;
+    Ok(directory)
+}
+
+async fn stop_node(path: &Path) -> anyhow::Result<LockedDirectory> {
+    let mut signaled_ids = None;
+    loop {
+        if let Some(directory) = LockedDirectory::try_lock(path)? {
+            return Ok(directory);
+        }
+        let process_ids = list_node_processes(path);
+        if signaled_ids.is_none() {
+            print_progress(format_args!(
+                "the other copies are intact: waiting until no process uses {path:?}"
+            ));
+        }
+        // A supervisor may restart the node before this process has the lock.
+        let signaled_ids: &mut Vec<Pid> = signaled_ids.get_or_insert_default();
+        for process_id in process_ids {
+            if !signaled_ids.contains(&process_id) {
+                signaled_ids.push(process_id);
+                if let Err(error) = kill_process(process_id, Signal::TERM) {
+                    print_progress(format_args!("cannot stop process {process_id}: {error}"));
+                }
+            }
+        }
+        tokio::time::sleep(LOCK_POLL_INTERVAL).await;
+    }
+}
+
+/// The visible processes of `nuvale node` that have opened the lock file of the data directory `path`.
+fn list_node_processes(path: &Path) -> Vec<Pid> {
+    let identify_file = |path: PathBuf| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
+    let list_paths =
+        |path: &Path| fs::read_dir(path).into_iter().flatten().flatten().map(|it| it.path());
+    let Some(lock_id) = identify_file(LockedDirectory::get_lock_file(path)) else {
+        return Vec::new();
+    };
+    let find_node = |process_path: PathBuf| {
+        let process_id = Pid::from_raw(process_path.file_name()?.to_str()?.parse().ok()?)?;
+        let arguments = fs::read(process_path.join("cmdline")).ok()?;
+        arguments.split(|byte| *byte == 0).find(|argument| *argument == b"node")?;
+        let mut open_ids = list_paths(&process_path.join("fd")).filter_map(identify_file);
+        open_ids.any(|id| id == lock_id).then_some(process_id)
+    };
+    list_paths("/proc".as_ref()).filter_map(find_node).collect()
+}

@@ -1,0 +1,188 @@
+//! `nuvale wipe`, which erases a copy only while enough others are intact.
+
+use std::fs;
+use std::path::PathBuf;
+
+use nuvale_testkit::local_cluster::StatePart;
+use nuvale_types::NodeId;
+
+use crate::storage::{alter_unread_payload, find_unread_payload, start_with_unread_entry};
+use crate::support::{Invocation, Load, TIMEOUT, TestCluster, wait_until};
+
+const NODE: NodeId = NodeId(3);
+const FIRST_SEGMENT: &str = "log/0000000000.segment";
+
+pub fn invoke_wipe(cluster: &TestCluster, node_id: NodeId, timeout: &str) -> Invocation {
+    cluster.invoke_in_directory(&format!("wipe --node {node_id} --timeout {timeout}"))
+}
+
+fn get_data_path(cluster: &TestCluster, node_id: NodeId, name: &str) -> PathBuf {
+    cluster.get_state_path(node_id, StatePart::Data).join(name)
+}
+
+async fn restart_stopped_nodes(cluster: &mut TestCluster) {
+    while cluster.poll_exit().is_some() {}
+    cluster.start_and_wait().await;
+}
+
+/// The command has stopped the node.
+async fn wipe_running_node(cluster: &mut TestCluster, node_id: NodeId) {
+    invoke_wipe(cluster, node_id, "60s").run().await.expect_exit_code(0);
+    assert_eq!(cluster.wait_for_exit().await.node_id, node_id);
+    assert!(!get_data_path(cluster, node_id, FIRST_SEGMENT).exists());
+}
+
+#[tokio::test]
+async fn every_node_is_wiped_in_turn_under_load_with_only_its_host_key() {
+    let mut cluster = TestCluster::start(4).await;
+    let mut receipts = cluster.append_lines(3, "before the wipes").await;
+    let kept_paths = ["evidence/notes", "damaged/bytes", "backup.tar"]
+        .map(|name| get_data_path(&cluster, NODE, name));
+    for path in &kept_paths {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, "kept").unwrap();
+    }
+    let load = Load::start(&cluster).await;
+    for node_id in cluster.list_nodes() {
+        wipe_running_node(&mut cluster, node_id).await;
+        assert!(get_data_path(&cluster, node_id, "statements.redb").exists());
+        assert!(cluster.get_state_path(node_id, StatePart::Counter).join("counter").exists());
+        cluster.start_node(node_id).unwrap();
+    }
+    load.finish().await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    assert!(kept_paths.iter().all(|path| path.exists()));
+    receipts.extend(cluster.append_lines(3, "after the wipes").await);
+    let entries = cluster.invoke_as_member(3, "read --stream 0").read_json().await;
+    assert!(
+        entries
+            .iter()
+            .map(|it| &it["payload_base64"])
+            .eq(receipts.iter().map(|it| &it["payload_base64"]))
+    );
+    cluster.invoke_as_auditor("audit").run().await.expect_exit_code(0);
+}
+
+/// Readiness counts only known damage, so every node is ready.
+#[tokio::test]
+async fn a_wipe_of_the_only_intact_copy_first_repairs_the_others() {
+    let mut cluster = start_with_unread_entry().await;
+    let paths = [0, 1, 2, 4].map(|node_id| alter_unread_payload(&cluster, node_id));
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    wipe_running_node(&mut cluster, NODE).await;
+    assert!(paths.iter().filter_map(find_unread_payload).count() >= 2);
+}
+
+#[tokio::test]
+async fn the_only_intact_copy_is_not_wiped_while_its_node_is_down() {
+    let mut cluster = start_with_unread_entry().await;
+    cluster.stop_nodes(&[NODE]).await.unwrap();
+    [0, 1, 2, 4].into_iter().for_each(|node_id| drop(alter_unread_payload(&cluster, node_id)));
+    let wipe = invoke_wipe(&cluster, NODE, "5s");
+    wipe.expect_error(1, "nothing was erased: the remaining nodes hold 0 independent copies").await;
+    assert!(find_unread_payload(get_data_path(&cluster, NODE, FIRST_SEGMENT)).is_some());
+    assert!(!get_data_path(&cluster, NODE, "restored").exists());
+}
+
+#[tokio::test]
+async fn a_node_that_the_quorum_needs_is_neither_stopped_nor_wiped() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.kill_nodes(&[NodeId(0)]).unwrap();
+    invoke_wipe(&cluster, NODE, "5s").expect_error(1, "expected a quorum of 3").await;
+    cluster.append_lines(0, "needs the vote of node 3").await;
+}
+
+#[tokio::test]
+async fn concurrent_wipes_of_all_nodes_erase_at_most_one_copy() {
+    let mut cluster = TestCluster::start(4).await;
+    let receipts = cluster.append_lines(0, "survives").await;
+    let node_ids = cluster.list_nodes();
+    let wipes = node_ids.iter().map(|node_id| invoke_wipe(&cluster, *node_id, "5s").run());
+    futures::future::join_all(wipes).await;
+    let is_intact = |node_id: &&NodeId| get_data_path(&cluster, **node_id, FIRST_SEGMENT).exists();
+    assert!(node_ids.iter().filter(is_intact).count() >= 3);
+    restart_stopped_nodes(&mut cluster).await;
+    cluster.assert_ledger_equals(&receipts).await;
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_start_is_wiped() {
+    let mut cluster = TestCluster::start(4).await;
+    let receipts = cluster.append_lines(0, "survives").await;
+    cluster.stop_nodes(&[NODE]).await.unwrap();
+    for name in ["archive.manifest", "log/archive.manifest", FIRST_SEGMENT] {
+        fs::write(get_data_path(&cluster, NODE, name), "damaged").unwrap();
+    }
+    cluster.invoke_in_directory("node --node 3").expect_error(1, "manifest").await;
+    invoke_wipe(&cluster, NODE, "60s").run().await.expect_exit_code(0);
+    cluster.start_and_wait().await;
+    cluster.assert_ledger_equals(&receipts).await;
+}
+
+/// The files simulate a crash after the first deletion.
+#[tokio::test]
+async fn the_command_and_the_node_finish_an_interrupted_wipe() {
+    let mut cluster = TestCluster::start(4).await;
+    let receipts = cluster.append_lines(0, "survives").await;
+    for repeats_command in [true, false] {
+        let node_ids = cluster.list_nodes();
+        cluster.stop_nodes(&node_ids).await.unwrap();
+        let get_path = |name| get_data_path(&cluster, NODE, name);
+        let leftover_path = get_path("log/0000000007.segment");
+        fs::rename(get_path(FIRST_SEGMENT), &leftover_path).unwrap();
+        ["restored", "wiping"].iter().for_each(|name| fs::write(get_path(name), "").unwrap());
+        if repeats_command {
+            // No other node runs, so this makes no check.
+            invoke_wipe(&cluster, NODE, "1s").run().await.expect_exit_code(0);
+            assert!(!leftover_path.exists());
+        }
+        cluster.start_and_wait().await;
+        cluster.wait_until_ready(TIMEOUT).await.unwrap();
+        assert!(!leftover_path.exists() && !get_data_path(&cluster, NODE, "wiping").exists());
+        cluster.assert_ledger_equals(&receipts).await;
+    }
+}
+
+#[tokio::test]
+async fn the_directory_of_another_ledger_is_not_wiped() {
+    let (cluster, mut other) = (TestCluster::start(4).await, TestCluster::start(1).await);
+    other.kill_all_nodes();
+    let state_directory = other.get_directory().path().join("nodes");
+    let wipe = invoke_wipe(&cluster, NodeId(0), "60s").with_path("--state-dir", &state_directory);
+    wipe.expect_error(2, "holds ledger").await;
+    let wipe = invoke_wipe(&cluster, NODE, "60s").with_path("--state-dir", &state_directory);
+    wipe.expect_error(2, "is no directory").await;
+}
+
+#[tokio::test]
+async fn a_removed_node_is_wiped_with_an_operators_key_and_no_other_client_key() {
+    let mut cluster = TestCluster::start(5).await;
+    let node_id = NodeId(4);
+    cluster.change_configuration("--remove 4").await;
+    cluster.kill_nodes(&[node_id]).unwrap();
+    let invoke_with_key =
+        |name| invoke_wipe(&cluster, node_id, "5s").with_path("--key", cluster.resolve_path(name));
+    for name in ["nodes/4/host.key", "members/0.key", "auditor.key"] {
+        invoke_with_key(name).expect_error(1, "nothing was erased").await;
+    }
+    invoke_with_key("operators/0.key").run().await.expect_exit_code(0);
+    assert!(!get_data_path(&cluster, node_id, FIRST_SEGMENT).exists());
+}
+
+#[tokio::test]
+async fn an_unreachable_node_loses_its_vote_although_no_copy_passes_the_check() {
+    let mut cluster = start_with_unread_entry().await;
+    cluster.kill_nodes(&[NODE]).unwrap();
+    [0, 1, 2, 4].into_iter().for_each(|node_id| drop(alter_unread_payload(&cluster, node_id)));
+    let submit = cluster.invoke_as_operator("configuration submit --timeout 5s change.json");
+    submit.expect_error(1, "--demote").await;
+    fs::remove_file(cluster.resolve_path("change.json")).unwrap();
+    cluster.change_configuration("--demote 3 --promote 4").await;
+    cluster.kill_nodes(&[NodeId(0)]).unwrap();
+    cluster.append_lines(1, "needs the vote of node 4").await;
+
+    // The standby node still serves its copy.
+    cluster.start_node(NODE).unwrap();
+    let path = get_data_path(&cluster, NodeId(1), FIRST_SEGMENT);
+    wait_until("node 1 has repaired its copy", async || find_unread_payload(&path).is_some()).await;
+}

@@ -1,0 +1,87 @@
+//! J5: erases the copy of the ledger in a data directory, atomically.
+//!
+//! The creation of a marker file commits a wipe. Whoever locks the directory next finishes it, so no process
+//! opens a partly erased copy.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use crate::StorageError;
+use crate::error::IoContext;
+use crate::file::{self, DirectoryLock};
+
+const MARKER_NAME: &str = "wiping";
+/// Everything else stays: the evidence, the statement store, `damaged/`, and files that no node has written.
+const ERASED_DIRECTORIES: [&str; 4] = ["log", "index", "joined", "placeholder"];
+/// Of the files beside those directories that describe their content.
+const ERASED_EXTENSIONS: [&str; 10] =
+    ["dirty", "end", "id", "list", "manifest", "repairs", "snapshot", "status", "tmp", "trailer"];
+
+/// A data directory that no node uses, and that none can open until this is dropped.
+pub struct LockedDirectory {
+    path: PathBuf,
+    _lock: DirectoryLock,
+}
+
+impl LockedDirectory {
+    /// Returns `None` while another process holds the lock.
+    pub fn try_lock(path: &Path) -> Result<Option<Self>, StorageError> {
+        match DirectoryLock::acquire(path) {
+            Err(StorageError::Locked(_)) => Ok(None),
+            lock => Ok(Some(Self { path: path.into(), _lock: lock? })),
+        }
+    }
+
+    /// The file that the holder of the lock has open.
+    pub fn get_lock_file(path: &Path) -> PathBuf {
+        path.join(file::LOCK_NAME)
+    }
+
+    /// Returns whether a wipe was interrupted.
+    pub fn finish_wipe(&self) -> Result<bool, StorageError> {
+        finish_wipe(&self.path)
+    }
+
+    /// The caller must have checked, under this lock, that enough other copies remain.
+    pub fn erase_copy(&self) -> Result<(), StorageError> {
+        file::write_atomically(&self.path.join(MARKER_NAME), &[])?;
+        self.finish_wipe().map(drop)
+    }
+}
+
+/// The caller holds the lock of `directory`. Returns whether there was a wipe to finish.
+pub(crate) fn finish_wipe(directory: &Path) -> Result<bool, StorageError> {
+    let marker_path = directory.join(MARKER_NAME);
+    if !file::is_present(&marker_path)? {
+        return Ok(false);
+    }
+    tracing::info!("erasing the copy of the ledger in {}", directory.display());
+    for path in file::list_directory(directory)? {
+        if ERASED_DIRECTORIES.iter().any(|name| path.ends_with(name)) {
+            remove_content(&path)?;
+        } else if path
+            .extension()
+            .is_some_and(|it| ERASED_EXTENSIONS.iter().any(|name| it == *name))
+            && !file::is_directory(&path)?
+        {
+            file::remove_file(&path)?;
+        }
+    }
+    file::remove_file(&marker_path).map(|()| true)
+}
+
+/// Keeps `directory`, which may be a mount point or a symbolic link.
+fn remove_content(directory: &Path) -> Result<(), StorageError> {
+    if !file::is_directory(directory)? {
+        return file::remove_file(directory);
+    }
+    for path in file::list_directory(directory)? {
+        match path.symlink_metadata().context("inspect", &path)?.is_dir() {
+            true if path.ends_with("lost+found") => Ok(()),
+            true => fs::remove_dir_all(&path),
+            false => fs::remove_file(&path),
+        }
+        .context("remove", &path)?;
+    }
+    file::sync_directory(directory)
+}
