@@ -20,7 +20,7 @@ mod throttle;
 mod uncommitted_bytes;
 mod verify;
 
-pub use audit::Audit;
+pub use audit::{Audit, ResumeStates};
 pub use error::AuditError;
 pub use expectations::{Expectations, MAX_EXPECTED_CHECKPOINTS, MAX_EXPECTED_LEAVES};
 pub use report::{CopySummary, Finding, FindingKind, NodeDefect, Progress, Report, Totals};

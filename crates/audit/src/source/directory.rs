@@ -12,7 +12,7 @@ use super::committed_chain::{
     ignore_archive_damage,
 };
 use super::{Content, Item, Items};
-use crate::audit::Slot;
+use crate::audit::{ResumeStates, Slot};
 use crate::throttle::LengthProbe;
 use crate::{AuditCheckpoint, AuditError};
 
@@ -27,6 +27,8 @@ pub struct DirectorySource {
     end_slot: Option<Slot>,
     /// The consecutive parts after each gap, with the encoded snapshot that they continue.
     parts_after_gaps: Vec<(Vec<u8>, Self)>,
+    /// Whether `log` is that of the first of `parts_after_gaps`, because nothing precedes that gap.
+    starts_with_gap: bool,
 }
 
 impl DirectorySource {
@@ -78,26 +80,65 @@ impl DirectorySource {
 
     /// One source for each node's log in the archive at `url`.
     pub fn open_archive(url: &str, ledger_id: LedgerId) -> Result<Vec<Self>, StorageError> {
+        Self::open_archive_with_losses(url, ledger_id, &ResumeStates::default())
+    }
+
+    /// J7: a log may have a gap before each of `losses`. It includes the blocks of the last segment before
+    /// that loss, which is never archived.
+    pub fn open_archive_with_losses(
+        url: &str,
+        ledger_id: LedgerId,
+        losses: &ResumeStates,
+    ) -> Result<Vec<Self>, StorageError> {
+        let resume_digests = Vec::from_iter(losses.iter().map(|(_, state)| state.tip().digest));
         let mut sources = Vec::new();
-        for (url, logs) in LogReader::open_archived_copies(url)? {
-            let open_parts = |name: String, logs| {
-                Self::from_logs(name.into(), logs, ledger_id)
-                    .map(|it| Self { is_archive: true, ..it })
-            };
-            let mut source = open_parts(url.clone(), &logs)?;
-            let mut part = &mut source;
-            for (index, pair) in logs.windows(2).enumerate() {
-                // A replay skips the blocks that a joined part repeats, so it needs each side as a copy.
-                if ignore_archive_damage(compare_parts(&pair[0], &pair[1]))? == Some(false) {
-                    let name = format!("{url} before join {}", index + 1);
-                    sources.push(open_parts(name, &logs[..=index])?);
-                    part.end_slot = find_first_slot(&pair[1], 0)?;
+        for (url, logs) in LogReader::open_archived_copies_with_gaps(url, &resume_digests)? {
+            let (mut parts_after_gaps, mut end) = (Vec::new(), logs.len());
+            for index in (0..logs.len()).rev().filter(|_| !losses.is_empty()) {
+                let parent = logs[index].find_parent_digest()?;
+                if let Some((_, state)) = losses.iter().find(|it| Some(it.1.tip().digest) == parent)
+                    && (index == 0 || !logs[index - 1].is_continued_by(&logs[index])?)
+                {
+                    let part = Self::chain_archived_logs(
+                        &url,
+                        &logs[index..end],
+                        ledger_id,
+                        &mut sources,
+                    )?;
+                    parts_after_gaps
+                        .insert(0, (JoinSnapshot::from_state(state.clone()).encode(), part));
+                    end = index;
                 }
-                part = part.joined.as_mut().expect("each later log is a part");
             }
-            sources.push(source);
+            let first =
+                Self::chain_archived_logs(&url, &logs[..end.max(1)], ledger_id, &mut sources)?;
+            sources.push(Self { parts_after_gaps, starts_with_gap: end == 0, ..first });
         }
         Ok(sources)
+    }
+
+    /// Adds a source to `forks` for each of the consecutive `logs` that the next one contradicts.
+    fn chain_archived_logs(
+        url: &str,
+        logs: &[LogReader],
+        ledger_id: LedgerId,
+        forks: &mut Vec<Self>,
+    ) -> Result<Self, StorageError> {
+        let open_parts = |name: String, logs| {
+            Self::from_logs(name.into(), logs, ledger_id).map(|it| Self { is_archive: true, ..it })
+        };
+        let mut source = open_parts(url.into(), logs)?;
+        let mut part = &mut source;
+        for (index, pair) in logs.windows(2).enumerate() {
+            // A replay skips the blocks that a joined part repeats, so it needs each side as a copy.
+            if ignore_archive_damage(compare_parts(&pair[0], &pair[1]))? == Some(false) {
+                forks
+                    .push(open_parts(format!("{url} before join {}", index + 1), &logs[..=index])?);
+                part.end_slot = find_first_slot(&pair[1], 0)?;
+            }
+            part = part.joined.as_mut().expect("each later log is a part");
+        }
+        Ok(source)
     }
 
     fn from_logs(
@@ -121,6 +162,7 @@ impl DirectorySource {
                 joined,
                 end_slot: None,
                 parts_after_gaps: Vec::new(),
+                starts_with_gap: false,
             }),
             actual => Err(StorageError::WrongLedger { path, actual, expected: ledger_id }),
         }
@@ -215,6 +257,9 @@ impl DirectorySource {
     }
 
     pub(crate) fn read_from(&self, start: LogOffset) -> Result<Items, AuditError> {
+        if self.starts_with_gap {
+            return Ok(Box::new(std::iter::empty()));
+        }
         let log = self.log.clone();
         let segment_end = log.get_segment_range()?.end;
         let absent_segments = [log.list_missing_segments()?, vec![segment_end]].concat();

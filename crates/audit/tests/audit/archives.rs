@@ -1,11 +1,13 @@
 //! Archived copies, which end at different entries.
 
-use nuvale_audit::FindingKind::{Fork, Truncated};
-use nuvale_audit::{Audit, DirectorySource, Report, Source};
+use nuvale_audit::FindingKind::{Fork, Invalid, Truncated};
+use nuvale_audit::{Audit, AuditError, DirectorySource, Report, ResumeStates, Source};
+use nuvale_execution::LostRange;
+use nuvale_types::Epoch;
 
 use crate::harness::{
-    Chain, DataDirectory, ENTRIES_PER_BLOCK, build_genesis, expect_checkpoint, expect_finding,
-    run_audit,
+    Chain, DataDirectory, ENTRIES_PER_BLOCK, build_genesis, edit_block, expect_checkpoint,
+    expect_finding, run_audit,
 };
 
 #[test]
@@ -94,6 +96,52 @@ fn the_blocks_that_a_joined_part_repeats_are_compared() {
         let report = audit_parts("entry", block_count);
         assert!(report.outcome.is_ok() && report.copies.len() == 1, "{report:?}");
         expect_finding(audit_parts("other", block_count), Fork, 20 * ENTRIES_PER_BLOCK);
+    }
+}
+
+/// J7. The first part has archived the blocks before the loss, or no segment at all.
+#[test]
+fn the_audit_of_an_archive_continues_after_a_signed_loss() {
+    let before = Chain::with_blocks(build_genesis(), 20);
+    let resume = before.clone().add_blocks("lost", 5);
+    let range = LostRange {
+        before_epoch: Epoch(0),
+        before: before.builder.state.tip(),
+        resume: resume.builder.state.compute_snapshot_id(),
+        is_before_confirmed: true,
+        is_resume_confirmed: true,
+        subtree_hashes: Vec::new(),
+    };
+    let losses: ResumeStates =
+        [(range, resume.builder.state.clone().apply_uncertified(&[]))].into();
+    let later_records = resume.add_blocks("entry", 15).build_records().split_off(25);
+    for (has_first_part, is_tampered) in [(true, false), (false, false), (true, true)] {
+        let (root, genesis, mut records) =
+            (tempfile::tempdir().unwrap(), build_genesis(), later_records.clone());
+        if has_first_part {
+            let path = root.path().join("node-0-0000000000000001");
+            DataDirectory::write_as_prefix(&genesis, before.build_records(), &path);
+        }
+        if is_tampered {
+            edit_block(&mut records[5], |block| block.batches.reverse());
+        }
+        let path = root.path().join("node-0-joined000000e0h25-0000000000000002");
+        DataDirectory::write_as_prefix(&genesis, records, &path);
+        let url = format!("file://{}", root.path().display());
+        assert!(DirectorySource::open_archive(&url, genesis.ledger_id()).is_err());
+        let copies = DirectorySource::open_archive_with_losses(&url, genesis.ledger_id(), &losses);
+        let sources = copies.unwrap().into_iter().map(Source::Directory).collect();
+        match (Audit { losses: losses.clone(), ..Audit::new(genesis, sources) }).run(|_| {}) {
+            Err(AuditError::MissingEntries { positions, size, .. }) if !is_tampered => {
+                let start = if has_first_part { 20 * ENTRIES_PER_BLOCK } else { 0 };
+                assert_eq!(positions, format!("{start}..{}", 25 * ENTRIES_PER_BLOCK));
+                assert_eq!(size, 40 * ENTRIES_PER_BLOCK);
+            }
+            result => {
+                assert!(is_tampered, "{result:?}");
+                expect_finding(result.unwrap(), Invalid, 30 * ENTRIES_PER_BLOCK);
+            }
+        }
     }
 }
 

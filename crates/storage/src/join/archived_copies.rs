@@ -3,7 +3,7 @@
 //! A prefix names its node and its part, but not its data directory. A node that has lost its disk
 //! therefore has several prefixes that reach one joined part, and some of them reach far beyond its start.
 
-use nuvale_types::Header;
+use nuvale_types::{Digest, Header};
 
 use super::copies::reaches_parent;
 use crate::archive::Archive;
@@ -19,6 +19,20 @@ impl LogReader {
     /// The exception is a part that `url` does not select, and that may continue another disk's first part.
     /// The URL of a branch selects that branch alone, with the segments that it has from its ancestors.
     pub fn open_archived_copies(url: &str) -> Result<Vec<(String, Vec<Self>)>, StorageError> {
+        Self::open_archived_copies_with_gaps(url, &[])
+    }
+
+    /// The digest of the block that this part continues.
+    pub fn find_parent_digest(&self) -> Result<Option<Digest>, StorageError> {
+        Ok(self.find_first_header()?.map(|header| header.parent))
+    }
+
+    /// J7: like [`LogReader::open_archived_copies`], and accepts a gap before a part that continues one of
+    /// `resume_digests`. Such a part may be the first of its copy.
+    pub fn open_archived_copies_with_gaps(
+        url: &str,
+        resume_digests: &[Digest],
+    ) -> Result<Vec<(String, Vec<Self>)>, StorageError> {
         let prefix_url = Archive::strip_branch_name(url);
         let branch_suffix = prefix_url.map_or("", |it| url[it.len()..].trim_end_matches('/'));
         let url = prefix_url.unwrap_or(url);
@@ -45,7 +59,7 @@ impl LogReader {
             logs.extend(parts);
         }
         let is_required = |url: &String| !has_several_disks || selected_urls.contains(url);
-        let chains = build_chains(logs, is_required)?.into_iter();
+        let chains = build_chains(logs, resume_digests, is_required)?.into_iter();
         let selected = chains.filter(|chain| chain.iter().any(|it| selected_urls.contains(&it.0)));
         let build_copy = |chain: Chain| {
             let (urls, parts): (Vec<_>, _) = chain.into_iter().unzip();
@@ -76,6 +90,7 @@ impl LogReader {
 /// Fails if no chain reaches a joined part whose URL satisfies `is_required`.
 fn build_chains(
     mut logs: Vec<(String, LogReader)>,
+    resume_digests: &[Digest],
     is_required: impl Fn(&String) -> bool,
 ) -> Result<Vec<Chain>, StorageError> {
     logs.sort_by_key(|(url, _)| LogPart::split_copy_name(url).1);
@@ -85,6 +100,19 @@ fn build_chains(
         let mut chain = Vec::new();
         if LogPart::split_copy_name(&url).1 != LogPart::First {
             let predecessor = find_predecessor(chains.iter().map(|it| &it.0), &url, &log)?;
+            if predecessor.is_none()
+                && log.find_parent_digest()?.is_some_and(|it| resume_digests.contains(&it))
+            {
+                let is_earlier = |chain: &Chain| precedes_part(&chain[chain.len() - 1].0, &url);
+                if let Some((earlier, is_included)) =
+                    chains.iter_mut().rfind(|it| is_earlier(&it.0))
+                {
+                    (chain, *is_included) = (earlier.clone(), true);
+                }
+                chain.push((url, log));
+                chains.push((chain, false));
+                continue;
+            }
             if predecessor.is_none() && !is_required(&url) {
                 tracing::warn!(%url, "skipping a joined part that no archived history reaches");
                 continue;
@@ -110,12 +138,9 @@ fn find_predecessor<'chains>(
     url: &str,
     joined: &LogReader,
 ) -> Result<Option<(u32, usize)>, StorageError> {
-    let (node_name, part) = LogPart::split_copy_name(url);
     let mut candidates = Vec::new();
     for (index, (last_url, last)) in chains.filter_map(|chain| chain.last()).enumerate() {
-        let (last_node_name, last_part) = LogPart::split_copy_name(last_url);
-        if last_node_name == node_name
-            && last_part < part
+        if precedes_part(last_url, url)
             && let Some(first) = last.find_continuation(joined)?
         {
             let needed_count = last.count_needed_segments(&first)?;
@@ -123,4 +148,10 @@ fn find_predecessor<'chains>(
         }
     }
     Ok(candidates.into_iter().min())
+}
+
+/// Whether both URLs are of one node, and `earlier_url` has the earlier part.
+fn precedes_part(earlier_url: &str, url: &str) -> bool {
+    let [earlier, later] = [earlier_url, url].map(LogPart::split_copy_name);
+    earlier.0 == later.0 && earlier.1 < later.1
 }

@@ -211,3 +211,20 @@ fn a_survivor_pads_its_lost_blocks_and_takes_them_from_a_peer_later() {
     wait_until("no block is padded", || ledger.list_history_gaps().is_empty());
     history.assert_matches(ledger);
 }
+
+/// The rebuild of a page replays the log, which ends at the padding.
+#[test]
+fn known_issue_a_survivor_with_padding_rebuilds_a_later_page_of_its_index() {
+    let (history, directory) = (build_history(), tempdir().unwrap());
+    history.write_to(directory.path(), history.commits.len());
+    let mut records = read_records(directory.path());
+    records.retain(|record| record.kind == RecordKind::Block);
+    records[LOST_INDEXES].iter().for_each(|record| damage_record(directory.path(), record));
+    flip_bit(&directory.path().join("index/tree-00.table"), 5 * 4096 + 100);
+    let mut node = TestNode::open(directory.path(), enable_scrubber(build_options()));
+    node.storage.apply_lost_ranges(&build_lost_ranges(&history, true));
+    let ledger = &node.storage.ledger;
+    wait_until("the lost blocks are padded", || !ledger.list_history_gaps().is_empty());
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    nuvale_test_support::expect_failure(ledger.get_status().damaged_page_count == 0);
+}

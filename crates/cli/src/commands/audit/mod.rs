@@ -143,6 +143,11 @@ impl Arguments {
         }
     }
 
+    fn load_losses(&self) -> anyhow::Result<nuvale_audit::ResumeStates> {
+        let (cluster_file, epochs) = (self.cluster.get_cluster_file(), self.cluster.load_epochs()?);
+        Ok(nuvale_node::read_resume_states(&cluster_file, &epochs).into())
+    }
+
     async fn open_sources(
         &self,
         genesis: &Committee,
@@ -160,7 +165,11 @@ impl Arguments {
             sources.push(Source::Directory(source));
         }
         for url in &self.archive_urls {
-            let copies = DirectorySource::open_archive(url, genesis.ledger_id());
+            let copies = DirectorySource::open_archive_with_losses(
+                url,
+                genesis.ledger_id(),
+                &self.load_losses()?,
+            );
             sources.extend(copies.map_err(classify_error)?.into_iter().map(Source::Directory));
         }
         let connect = |pinned_node| self.connect_node(pinned_node, min_size);
@@ -205,9 +214,7 @@ impl Arguments {
 async fn prepare_audit(arguments: &Arguments, genesis: &Committee) -> anyhow::Result<Audit> {
     let mut audit = Audit::new(genesis.clone(), Vec::new());
     audit.is_full = arguments.is_full;
-    let (cluster_file, epochs) =
-        (arguments.cluster.get_cluster_file(), arguments.cluster.load_epochs()?);
-    audit.losses = nuvale_node::read_resume_states(&cluster_file, &epochs).into();
+    audit.losses = arguments.load_losses()?;
     audit.max_bytes_per_second =
         arguments.max_mb_per_s.and_then(|rate| NonZero::new(u64::from(rate.get()) * 1_000_000));
     if let Some(path) = &arguments.resume_file {
