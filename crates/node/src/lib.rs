@@ -45,6 +45,7 @@ mod recovery_files;
 mod repair;
 mod resources;
 mod settings;
+mod start_mode;
 mod startup;
 mod statements;
 mod stored_blocks;

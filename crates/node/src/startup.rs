@@ -61,6 +61,7 @@ use crate::recovery_files::{get_received_epoch_file, read_carried_blocks};
 use crate::repair::Repairer;
 use crate::resources::{NodeOptions, Resources};
 use crate::settings::NodeSettings;
+use crate::start_mode::{HistoryTask, StartMode};
 use crate::statements::StatementWriter;
 use crate::stored_blocks::StoredBlocks;
 use crate::threads::{DedicatedRuntime, spawn_thread};
@@ -132,11 +133,11 @@ pub async fn run_node(
     }));
     let recorder = SnapshotRecorder::new(&recovered, SnapshotRecorder::HEIGHT_INTERVAL);
     let joiner = build_joiner(&options, &epochs, &recovered, &counter, clock.read_time())?;
-    let joiner = joiner.filter(|_| !ledger.has_log_gaps());
+    let mode = StartMode::new(&ledger, &deferred_replays);
+    let joiner = joiner.filter(|_| mode.history_task != HistoryTask::RepairLogGaps);
     let dirty_marker = DirtyMarker::new(&options.data_directory, &recovered, &counter);
     let mut replica = build_replica(&options, recovered, counter, &evidence, &enclave, clock)?;
-    let min_snapshot_size = deferred_replays.last().and_then(|replay| replay.min_snapshot_size);
-    if min_snapshot_size.is_some() || ledger.has_gap_in_last_part() {
+    if mode.is_idle {
         replica =
             Box::new(IdleReplica { status: replica.get_status(), advanced_at: clock.read_time() });
     }
@@ -179,7 +180,7 @@ pub async fn run_node(
         host: wiring.build_host(log, dirty_marker, evidence, enclave, commits, store_requests),
     };
     wiring.outcomes.push(spawn_thread("consensus", || driver_thread.run()).boxed());
-    let joins = wiring.start_join(losses, joiner, min_snapshot_size, history, deferred_replays);
+    let joins = wiring.start_join(losses, joiner, mode, history, deferred_replays);
     let fail_after_panic = |name| Err(anyhow::anyhow!("the {name} thread panicked"));
     wiring.outcomes.push(nuvale_storage::wait_for_worker_panic().map(fail_after_panic).boxed());
     wiring.start_peers(listeners.peers, listeners.limits, epochs, joins, driver)?;
@@ -355,7 +356,7 @@ impl Wiring {
         &mut self,
         losses: Arc<SignedLosses>,
         joiner: Option<Joiner>,
-        min_snapshot_size: Option<u64>,
+        mode: StartMode,
         history: Vec<HistoryWriter>,
         deferred_replays: Vec<DeferredReplay>,
     ) -> Arc<JoinService> {
@@ -385,7 +386,7 @@ impl Wiring {
                 joiner,
                 gap_count: history.iter().filter(|writer| writer.has_gap()).count() as u32,
                 client,
-                min_snapshot_size,
+                min_snapshot_size: mode.min_snapshot_size,
                 min_lag_entries: self.settings.join.min_lag_entries.get(),
                 membership: self.membership.clone(),
                 status: self.status.clone(),
@@ -397,37 +398,39 @@ impl Wiring {
                 Ok(())
             });
         }
-        if self.ledger.has_log_gaps() {
-            let (needs_restart, events) = (self.needs_restart.clone(), self.events.clone());
-            let (ledger, peers) = (self.ledger.clone(), self.peers.clone());
-            let membership = self.membership.clone();
-            self.start_worker("history", move || {
-                let _writers = history;
-                wait_for_missing_blocks(&ledger, &peers, &membership);
-                ledger.close_log_gaps()?;
-                tracing::info!("restarting to continue the replay of the log");
-                needs_restart.store(true, Ordering::SeqCst);
-                events.send_input(Input::Shutdown);
-                Ok(())
-            });
-        } else if !deferred_replays.is_empty() {
-            let (needs_restart, events) = (self.needs_restart.clone(), self.events.clone());
-            self.start_worker("history", move || {
+        let (needs_restart, events) = (self.needs_restart.clone(), self.events.clone());
+        match mode.history_task {
+            HistoryTask::RepairLogGaps => {
+                let (ledger, peers) = (self.ledger.clone(), self.peers.clone());
+                let membership = self.membership.clone();
+                self.start_worker("history", move || {
+                    let _writers = history;
+                    wait_for_missing_blocks(&ledger, &peers, &membership);
+                    ledger.close_log_gaps()?;
+                    tracing::info!("restarting to continue the replay of the log");
+                    needs_restart.store(true, Ordering::SeqCst);
+                    events.send_input(Input::Shutdown);
+                    Ok(())
+                });
+            }
+            HistoryTask::ReplayDeferredParts => self.start_worker("history", move || {
                 run_deferred_replays(&deferred_replays, &history, &needs_restart, &events);
                 Ok(())
-            });
-        } else if !history.is_empty() {
-            let backfill = Backfill {
-                client: history_client,
-                losses,
-                ledger: self.ledger.clone(),
-                data_directory: self.options.data_directory.clone(),
-                events: self.events.clone(),
-                needs_restart: self.needs_restart.clone(),
-                bytes_per_second: self.settings.join.history_bytes_per_second.get(),
-                fetched_bytes: self.metrics.history_fetched_bytes.clone(),
-            };
-            self.start_worker("history", move || backfill.run(history));
+            }),
+            HistoryTask::Backfill if history.is_empty() => {}
+            HistoryTask::Backfill => {
+                let backfill = Backfill {
+                    client: history_client,
+                    losses,
+                    ledger: self.ledger.clone(),
+                    data_directory: self.options.data_directory.clone(),
+                    events,
+                    needs_restart,
+                    bytes_per_second: self.settings.join.history_bytes_per_second.get(),
+                    fetched_bytes: self.metrics.history_fetched_bytes.clone(),
+                };
+                self.start_worker("history", move || backfill.run(history));
+            }
         }
         service
     }
