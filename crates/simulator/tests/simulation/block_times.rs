@@ -7,8 +7,8 @@ use std::time::Duration;
 use nuvale_consensus::{ClockAnnouncement, Envelope, Message};
 use nuvale_execution::{CommittedState, LogRecord, Replay};
 use nuvale_simulator::{Fault, Hang, Packet, Scenario, Simulation, StatePart, Violation};
-use nuvale_types::fixtures::sign_statement;
-use nuvale_types::{Block, Header, NodeId, Statement, VerifiedCertificate};
+use nuvale_types::fixtures::{sign_close_record, sign_statement};
+use nuvale_types::{Block, Digest, Header, NodeId, Statement, VerifiedCertificate};
 
 const MONTH_MS: i64 = 30 * 24 * 3600 * 1000;
 
@@ -184,29 +184,61 @@ fn find_last_header(simulation: &Simulation, host: usize) -> Option<Header> {
     })
 }
 
+/// A child of the last block of `host` that appends no leaf, and its proposal in the name of that block's leader.
+fn build_child(
+    simulation: &Simulation,
+    host: usize,
+    timestamp_ms: u64,
+    batch_digests: Vec<Digest>,
+) -> (Header, Packet) {
+    let mut header = find_last_header(simulation, host).expect("the view has a block");
+    (header.parent, header.height) = (header.compute_digest(), header.height.next());
+    (header.timestamp_ms, header.batch_list_digest) =
+        (timestamp_ms, Header::hash_batch_list(&batch_digests));
+    let (committee, statement) =
+        (simulation.get_committee(), Statement::Proposal(header.compute_id()));
+    let proposal_signature =
+        sign_statement(committee, committee.get_leader(header.view), statement).signature;
+    let block = Block { header, batch_digests, proposal_signature, justification: None };
+    let message = Message::Proposal { block: block.into(), origins: Vec::new() };
+    (header, Packet::Message(Envelope { epoch: header.epoch, message }))
+}
+
 /// Gives `host` an empty child of its last block, in the name of `leader`. Returns whether it logs that.
 fn propose_child(
     simulation: &mut Simulation,
     (leader, host): (usize, usize),
     timestamp_ms: u64,
 ) -> Result<bool, Violation> {
-    let mut header = find_last_header(simulation, host).expect("the view has a block");
-    (header.parent, header.height) = (header.compute_digest(), header.height.next());
-    (header.timestamp_ms, header.batch_list_digest) = (timestamp_ms, Header::hash_batch_list(&[]));
-    let (committee, statement) =
-        (simulation.get_committee(), Statement::Proposal(header.compute_id()));
-    let proposal_signature =
-        sign_statement(committee, committee.get_leader(header.view), statement).signature;
-    let block =
-        Block { header, batch_digests: Vec::new(), proposal_signature, justification: None };
-    let message = Message::Proposal { block: block.into(), origins: Vec::new() };
-    simulation.deliver_packet(
-        leader,
-        host,
-        Packet::Message(Envelope { epoch: header.epoch, message }),
-    );
+    let (header, proposal) = build_child(simulation, host, timestamp_ms, Vec::new());
+    simulation.deliver_packet(leader, host, proposal);
     simulation.run_for(Duration::from_millis(2))?;
     Ok(find_last_header(simulation, host) == Some(header))
+}
+
+#[test]
+fn a_leader_that_commits_a_close_record_and_withholds_its_anchor_is_replaced()
+-> Result<(), Violation> {
+    let (mut simulation, [leader, _, host]) = start_cluster()?;
+    simulation.run_for(Duration::from_secs(2))?;
+    simulation.corrupt_host(leader)?;
+    // The leader's replica learns nothing of the block, and keeps sending heartbeats.
+    simulation.set_packet_filter(move |_, recipient, _| recipient != leader);
+    let (committee, now_ms) = (simulation.get_committee(), simulation.get_wall_time_ms());
+    let batch = Arc::new(sign_close_record(committee, now_ms).build_batch(committee, NodeId(0)));
+    let (header, proposal) = build_child(&simulation, host, now_ms, vec![batch.digest()]);
+    for follower in (0..7).filter(|index| *index != leader) {
+        simulation.deliver_packet(leader, follower, Packet::Batch(batch.clone()));
+        simulation.deliver_packet(leader, follower, proposal.clone());
+    }
+    simulation.run_for(Duration::from_secs(4))?;
+    assert_eq!(
+        (simulation.get_closed_until_ms(), simulation.get_status(host).view),
+        (now_ms, header.view)
+    );
+    simulation.run_for(Duration::from_secs(1))?;
+    assert!(simulation.get_status(host).view > header.view);
+    Ok(())
 }
 
 /// Like [`propose_child`], and returns whether `host` sends a vote. It must log the block in any case.

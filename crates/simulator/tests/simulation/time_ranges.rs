@@ -201,33 +201,6 @@ fn the_last_leaves_of_an_epoch_or_a_view_get_their_times_without_a_request() -> 
 }
 
 #[test]
-fn a_leader_that_withholds_an_anchor_from_a_waiting_client_is_replaced() -> Result<(), Violation> {
-    let mut simulation = start_cluster(Scenario::new(7, 0))?;
-    simulation.run_for(Duration::from_secs(2))?;
-    let view = simulation.get_status(0).view;
-    let host = (usize::from(simulation.get_status(0).leader_id.0) + 2) % 7;
-    // The leader commits every batch, and sends none of the empty blocks of B5.
-    simulation.set_packet_filter(move |_, _, packet| match packet.find_message() {
-        Some(Message::Proposal { block, .. }) => {
-            block.header.view > view || !block.batch_digests.is_empty()
-        }
-        Some(Message::Blocks(_)) => false,
-        _ => true,
-    });
-    simulation.submit_entries(0, host, 1);
-    simulation.wait_for_convergence()?;
-    simulation.request_block(host);
-    simulation.run_for(Duration::from_secs(3))?;
-    assert_eq!(
-        (simulation.get_status(host).view, simulation.get_block_times_ms().len()),
-        (view, 0)
-    );
-    simulation.run_for(Duration::from_secs(3))?;
-    assert_eq!(simulation.get_block_times_ms().len(), 1);
-    Ok(())
-}
-
-#[test]
 fn nodes_close_a_ledger_of_format_version_1_once() -> Result<(), Violation> {
     let scenario = Scenario { format_version: FormatVersion::V1, ..Scenario::new(7, 0) };
     let mut simulation = start_cluster(scenario)?;
