@@ -6,7 +6,7 @@ from datetime import date, datetime
 from ._base import BaseClient, BaseReader, BaseStreamWriter, convert_time, convert_until
 from ._checkpoint import Checkpoint
 from ._event_loop import wait_for_result
-from ._native import AsyncioIterator, Leaf, Receipt
+from ._native import AsyncioIterator, Cutoff, Leaf, Receipt
 
 
 class AsyncStreamWriter(BaseStreamWriter):
@@ -97,6 +97,10 @@ class AsyncClient(BaseClient):
     async def get_block_times(self, positions: Iterable[int]) -> list[datetime]:
         """See `Client.get_block_times`."""
         return await wait_for_result(self._client.get_block_times(list(positions)))
+
+    async def prove_cutoff(self, time: date) -> Cutoff:
+        """See `Client.prove_cutoff`."""
+        return await wait_for_result(self._client.prove_cutoff(convert_time(time)))
 
     async def prove_inclusion(self, position: int) -> str:
         """See `Client.prove_inclusion`."""

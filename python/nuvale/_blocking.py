@@ -5,7 +5,7 @@ from datetime import date, datetime
 
 from ._base import BaseClient, BaseReader, BaseStreamWriter, convert_time, convert_until
 from ._checkpoint import Checkpoint
-from ._native import BlockingIterator, Leaf, Receipt
+from ._native import BlockingIterator, Cutoff, Leaf, Receipt
 
 
 class StreamWriter(BaseStreamWriter):
@@ -118,6 +118,14 @@ class Client(BaseClient):
     def get_block_times(self, positions: Iterable[int]) -> list[datetime]:
         """Returns each position's block time, by which `since` and `until` select."""
         return self._client.get_block_times(list(positions)).wait()
+
+    def prove_cutoff(self, time: date) -> Cutoff:
+        """Proves the ledger's size at `time`, which is the same in every call.
+
+        Raises:
+            ValueError: `time` has no time zone, or is more than 5 s in the future.
+        """
+        return self._client.prove_cutoff(convert_time(time)).wait()
 
     def prove_inclusion(self, position: int) -> str:
         """Returns a line of JSON that proves the leaf hash at `position`, and shows no payload."""

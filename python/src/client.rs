@@ -11,6 +11,7 @@ use pyo3::prelude::*;
 
 use crate::checkpoint::CheckpointTuple;
 use crate::cluster::Cluster;
+use crate::cutoff::Cutoff;
 use crate::errors::{convert_error, convert_file_error};
 use crate::executor::ProcessLocal;
 use crate::operation::Operation;
@@ -79,6 +80,13 @@ impl Client {
             let positions = Vec::from_iter(positions.into_iter().map(Position));
             let times = client.get_block_times(&positions).await?;
             Ok(Vec::from_iter(times.into_iter().map(SystemTime::from)))
+        })
+    }
+
+    fn prove_cutoff(&self, time: SystemTime) -> PyResult<Operation> {
+        self.start_request(move |client| async move {
+            let proof = client.prove_cutoff(time).await?;
+            Ok(Cutoff { proof, epochs: client.cluster().get_epochs() })
         })
     }
 

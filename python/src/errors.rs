@@ -35,6 +35,7 @@ pub fn convert_error(error: Error) -> PyErr {
         Error::UnknownKey | Error::NotMember | Error::UnknownNode(_) | Error::UnknownMember(_) => {
             ConfigurationError::new_err(message)
         }
+        Error::FutureCutoff(_) => pyo3::exceptions::PyValueError::new_err(message),
         Error::Fork(fork) if fork.is_proved() => ForkError::new_err((message, format_fork(&fork))),
         Error::Fork(fork) => CheckpointMismatchError::new_err((message, format_fork(&fork))),
         _ => RefusedError::new_err(message),

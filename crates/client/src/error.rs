@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_flow::{Failure, Refusal};
-use nuvale_types::{Epoch, MemberId, NodeId, Position, VerifyError};
+use nuvale_types::{BlockTime, Epoch, MemberId, NodeId, Position, VerifyError};
 use tonic::{Code, Status};
 
 use crate::Fork;
@@ -116,6 +116,8 @@ pub enum Error {
     UnconfirmedRepeat(Arc<Error>),
     #[error("the ledger has {size} entries, and the proof needs {required_size}")]
     BeyondLedger { size: u64, required_size: u64 },
+    #[error("the cutoff {0} is in the future: the ledger's size at that time is not final yet")]
+    FutureCutoff(BlockTime),
     #[error(
         "the member already has max_streams_per_member = {limit} streams, and a stream is never \
          deleted: append to one of them (`nuvale list` shows each stream_id), or ask the operators \

@@ -122,6 +122,7 @@ impl From<Error> for ApiError {
             Error::SequencePastHead { .. } => ErrorCode::SequencePastHead,
             Error::TooManyStreams { .. } => ErrorCode::TooManyStreams,
             Error::BeyondLedger { .. } | Error::UnknownMember(_) => ErrorCode::NotFound,
+            Error::FutureCutoff(_) => ErrorCode::InvalidRequest,
             Error::Fork(_) => ErrorCode::Fork,
             Error::Timeout { .. }
             | Error::UnknownNode(_)

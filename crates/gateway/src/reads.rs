@@ -11,7 +11,7 @@ use nuvale_client::{
     CheckpointLine, ListPart, ReceiptReader, TimeBound, TimeRange, format_dated_receipts,
     format_leaves, format_line, format_receipts,
 };
-use nuvale_types::{MemberId, Position, Receipt, StreamId, StreamKey};
+use nuvale_types::{CutoffProof, MemberId, Position, Receipt, StreamId, StreamKey};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -57,6 +57,12 @@ pub struct EntriesQuery {
     follow: bool,
     since: Option<TimeBound>,
     until: Option<TimeBound>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CutoffQuery {
+    time: TimeBound,
 }
 
 impl Gateway {
@@ -225,6 +231,13 @@ pub async fn read_entries(
                 .into_response())
         }
     }
+}
+
+pub async fn get_cutoff(
+    State(gateway): State<Arc<Gateway>>,
+    query: Parsed<Query<CutoffQuery>>,
+) -> Result<JsonLine<CutoffProof>, ApiError> {
+    Ok(JsonLine(gateway.client.prove_cutoff(query?.time.into()).await?))
 }
 
 pub async fn get_epochs(State(gateway): State<Arc<Gateway>>) -> Result<Response, ApiError> {

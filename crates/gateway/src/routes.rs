@@ -97,6 +97,7 @@ pub fn build_router(gateway: Arc<Gateway>) -> Router {
             "/v1/streams/{stream_id}/entries/{sequence}",
             get(reads::get_receipt).put(appends::put_entry),
         )
+        .route("/v1/cutoff", get(reads::get_cutoff))
         .route("/v1/epochs", get(reads::get_epochs))
         .route("/v1/verify", post(verification::verify_documents))
         .route("/v1/openapi.json", get(description))

@@ -572,6 +572,7 @@ impl Wiring {
                 ingress: self.ingress.clone(),
                 admin,
                 block_requester: BlockRequester::new(self.events.clone()),
+                host_key: self.options.host_key.clone(),
             },
             port,
         ));

@@ -7,6 +7,7 @@ mod bench;
 mod certificates;
 mod check;
 mod configuration;
+mod cutoff;
 mod demo;
 mod dev;
 mod enclave;
@@ -43,6 +44,7 @@ pub enum Command {
     Receipt(receipt::Arguments),
     List(list::Arguments),
     Export(export::Arguments),
+    Cutoff(cutoff::Arguments),
     Prove(prove::Arguments),
     Verify(verify::Arguments),
     Epochs(epochs::Arguments),
@@ -74,6 +76,7 @@ impl Command {
             Self::Receipt(arguments) => block_on(receipt::run(arguments)),
             Self::List(arguments) => block_on(list::run(arguments)),
             Self::Export(arguments) => block_on(export::run(arguments)),
+            Self::Cutoff(arguments) => block_on(cutoff::run(arguments)),
             Self::Prove(arguments) => block_on(prove::run(arguments)),
             Self::Node(arguments) => return node::run(arguments),
             Self::Enclave(arguments) => return enclave::run(arguments),

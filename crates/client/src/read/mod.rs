@@ -8,6 +8,7 @@
 //! | [`leaf_query`] | Position | [`Reader`] | The highest certificate of a quorum, or [`times`] |
 //! | [`entry_query`] | Sequence number | [`ReceiptReader`], [`MemberReader`] | [`stream_head`], or [`sequence_search`] |
 
+mod cutoff;
 mod entry_query;
 mod leaf_query;
 mod leaf_reader;

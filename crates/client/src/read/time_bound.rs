@@ -28,6 +28,12 @@ impl TimeRange {
 #[serde(try_from = "String")]
 pub struct TimeBound(Timestamp);
 
+impl From<TimeBound> for SystemTime {
+    fn from(bound: TimeBound) -> Self {
+        bound.0.into()
+    }
+}
+
 impl FromStr for TimeBound {
     type Err = anyhow::Error;
 

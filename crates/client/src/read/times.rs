@@ -49,13 +49,13 @@ impl TimeRange {
 }
 
 /// The first timestamp that is not before `time`.
-fn convert_to_timestamp_ms(time: SystemTime) -> u64 {
+pub(super) fn convert_to_timestamp_ms(time: SystemTime) -> u64 {
     let elapsed = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     elapsed.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX)
 }
 
 /// The request is about exactly `size` leaves.
-fn require_size(size: u64) -> Option<proto::Freshness> {
+pub(super) fn require_size(size: u64) -> Option<proto::Freshness> {
     Some(proto::Freshness {
         known_size: 0,
         min_size: size,

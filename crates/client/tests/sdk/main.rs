@@ -3,6 +3,7 @@
 mod append;
 mod audit;
 mod backpressure;
+mod cutoff;
 mod epoch_file;
 mod freshness;
 mod mock;

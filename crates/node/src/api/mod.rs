@@ -95,6 +95,7 @@ pub struct Service {
     pub ingress: Arc<Ingress>,
     pub admin: Admin,
     pub block_requester: BlockRequester,
+    pub host_key: SigningKey,
 }
 
 type Reply<T> = Result<Response<T>, Status>;
@@ -142,6 +143,12 @@ impl Ledger for Service {
         let call = Call::start(&self.served, &request)?;
         let request = request.into_inner();
         Ok(Response::new(times::get_block_times(call, &self.block_requester, request).await?))
+    }
+
+    async fn get_cutoff(&self, request: Request<GetCutoffRequest>) -> Reply<GetCutoffResponse> {
+        let call = Call::start(&self.served, &request)?;
+        let (requester, request) = (&self.block_requester, request.into_inner());
+        Ok(Response::new(times::get_cutoff(call, requester, &self.host_key, request).await?))
     }
 
     async fn get_consistency_proof(

@@ -6,8 +6,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use nuvale_api::proto;
 use nuvale_consensus::Input;
 use nuvale_storage::BlockSpan;
-use nuvale_types::BlockTime;
+use nuvale_types::encoding::encode;
 use nuvale_types::limits::MAX_READ_LEAVES;
+use nuvale_types::{BlockTime, Cutoff, SigningKey};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tonic::Status;
@@ -203,6 +204,30 @@ pub async fn get_block_times(
     let convert_span =
         |BlockSpan { end_position, timestamp_ms }| proto::BlockSpan { end_position, timestamp_ms };
     Ok(proto::GetBlockTimesResponse { blocks: spans.into_iter().map(convert_span).collect() })
+}
+
+/// T5.
+pub async fn get_cutoff(
+    call: Call,
+    requester: &BlockRequester,
+    host_key: &SigningKey,
+    request: proto::GetCutoffRequest,
+) -> Result<proto::GetCutoffResponse, Status> {
+    let (time_ms, deadline) =
+        (request.time_ms, get_deadline(request.freshness.unwrap_or_default()));
+    let size = wait_until_complete(&call, requester, time_ms, deadline).await?;
+    let checkpoint = call.read_ledger(0, move |reader| reader.find_cutoff(time_ms, size)).await?;
+    // Read last, so that this epoch is not before the close.
+    let committee = call.served.ledger.get_epochs().current().clone();
+    if !call.served.membership.is_listed_in(&committee) {
+        return Err(Status::unavailable("the configuration no longer lists this node's key"));
+    }
+    let cutoff = Cutoff { time: BlockTime::from_timestamp_ms(time_ms), checkpoint };
+    Ok(proto::GetCutoffResponse {
+        epoch: committee.epoch().0,
+        checkpoint: encode(&checkpoint).into(),
+        signature: encode(&host_key.sign(&cutoff.encode_signed_bytes(&committee))).into(),
+    })
 }
 
 #[cfg(test)]

@@ -9,9 +9,10 @@ use futures::stream::BoxStream;
 use nuvale_api::encode_hashes;
 use nuvale_api::proto::ledger_server::Ledger;
 use nuvale_api::proto::*;
-use nuvale_types::Submission;
 use nuvale_types::encoding::encode;
+use nuvale_types::fixtures::derive_host_key;
 use nuvale_types::merkle::{SubtreeSource, prove_consistency, prove_inclusion};
+use nuvale_types::{BlockTime, Cutoff, Submission};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tonic::{Request, Response, Status, Streaming};
@@ -247,6 +248,20 @@ impl Ledger for MockService {
         let timestamp_ms = matches!(self.get_behavior(), Behavior::Corrupt).into();
         let blocks = vec![BlockSpan { end_position: u64::MAX, timestamp_ms }];
         Ok(Response::new(GetBlockTimesResponse { blocks }))
+    }
+
+    /// Every leaf is before the cutoff. A corrupt node signs an earlier size.
+    async fn get_cutoff(&self, request: Request<GetCutoffRequest>) -> Answer<GetCutoffResponse> {
+        let state = self.get_ledger()?.lock().chain.state.clone();
+        let (committee, mut checkpoint) = (state.committee(), state.tip().checkpoint);
+        checkpoint.size -= u64::from(matches!(self.get_behavior(), Behavior::Corrupt));
+        let time = BlockTime::from_timestamp_ms(request.get_ref().time_ms);
+        let message = Cutoff { time, checkpoint }.encode_signed_bytes(committee);
+        Ok(Response::new(GetCutoffResponse {
+            epoch: committee.epoch().0,
+            checkpoint: encode(&checkpoint).into(),
+            signature: encode(&derive_host_key(self.0.id).sign(&message)).into(),
+        }))
     }
 
     async fn list_streams(&self, _: Request<ListStreamsRequest>) -> Answer<ListStreamsResponse> {
