@@ -48,6 +48,9 @@ repairs or rebuilds damaged files, so a forgotten migration would have passed ev
 
 The first fixtures had about 100 entries, and so no index table had a page on disk. They now have over 1,200. The fixtures are compressed because a counter file has 6.5 MB.
 
+The blocks that a crash of 0.3.0 leaves in a counter file went through the replica, which appended them as its first records. The start now writes them and waits, and the log does not count
+them. Opening the log a second time would have needed no such count, but the first log's reports of durable records would have reached the replica.
+
 ## An edited configuration
 
 `propose --from` replaced the whole configuration, so a file saved before a revocation restored the key.
