@@ -5,8 +5,9 @@ use std::fmt::Debug;
 use std::hash::Hash;
 
 use nuvale_model::rejoin::{
-    EpochMutation, EpochScope, NO_CONFLICT, NO_FORGOTTEN_EPOCH, NO_STALE_READ,
-    READY_NODE_CAN_REPORT, ServingMutation, ServingScope, SigningMutation, SigningScope,
+    EpochMutation, EpochScope, NO_CONFLICT, NO_FALSE_LOSS, NO_FORGOTTEN_EPOCH, NO_STALE_READ,
+    NO_UNDETECTED_ROLLBACK, READY_NODE_CAN_REPORT, RollbackMutation, RollbackScope,
+    ServingMutation, ServingScope, SigningMutation, SigningScope,
 };
 use nuvale_types::Quorums;
 use stateright::{Checker, HasDiscoveries, Model};
@@ -91,6 +92,26 @@ fn each_signing_mutation_gets_an_honest_node_named() {
     for (mutation, scope) in cases {
         let checker = run_checker(SigningScope { mutation: Some(mutation), ..scope });
         println!("{:?}", checker.assert_any_discovery(NO_CONFLICT).into_actions());
+    }
+}
+
+#[test]
+fn stored_statements_show_exactly_the_rollbacks_that_undo_them() {
+    run_checker(RollbackScope { mutation: None }).assert_properties();
+}
+
+#[test]
+fn each_rollback_mutation_misses_a_rollback_or_invents_one() {
+    use RollbackMutation::*;
+    for (mutation, property) in [
+        (StoreNothing, NO_UNDETECTED_ROLLBACK),
+        (StoreVotesOnly, NO_UNDETECTED_ROLLBACK),
+        (CompareViewsOnly, NO_UNDETECTED_ROLLBACK),
+        (StoreRequestedVote, NO_FALSE_LOSS),
+        (CompareEndedEpochs, NO_FALSE_LOSS),
+    ] {
+        let checker = run_checker(RollbackScope { mutation: Some(mutation) });
+        println!("{:?}", checker.assert_any_discovery(property).into_actions());
     }
 }
 
