@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use nuvale_execution::LogRecord;
 use nuvale_types::limits::MAX_EVIDENCE_HEADERS;
-use nuvale_types::{
-    BlockId, Committee, Digest, Evidence, Header, SignedStatement, Statement, VerifiedEvidence,
-};
+use nuvale_types::{Committee, Digest, Evidence, Header, SignedStatement, VerifiedEvidence};
 
 use crate::verify::list_statements;
 
@@ -27,8 +25,8 @@ pub(crate) fn find_evidence(
     }
     // If each statement is on one chain with the next higher one, then all are.
     statements.sort_unstable_by_key(|signed| {
-        let is_vote = matches!(signed.statement, Statement::Vote(_));
-        (signed.node_id, is_vote, find_block(signed), signed.statement.view())
+        let statement = signed.statement;
+        (signed.node_id, statement.get_conflict_kind(), statement.find_block(), statement.view())
     });
     let mut proofs = BTreeMap::new();
     for [lower, higher] in statements.array_windows() {
@@ -44,20 +42,14 @@ pub(crate) fn find_evidence(
     proofs.into_values().collect()
 }
 
-fn find_block(signed: &SignedStatement) -> Option<BlockId> {
-    match signed.statement {
-        Statement::Proposal(block) | Statement::Vote(block) => Some(block),
-        Statement::Report { .. } | Statement::ViewStart { .. } => None,
-    }
-}
-
 /// The chain of the higher statement's block, from the height above the lower statement's.
 fn link_headers(
     headers: &HashMap<Digest, Header>,
     lower: &SignedStatement,
     higher: &SignedStatement,
 ) -> Option<Vec<Header>> {
-    let Some((lower, higher)) = find_block(lower).zip(find_block(higher)) else {
+    let Some((lower, higher)) = lower.statement.find_block().zip(higher.statement.find_block())
+    else {
         return Some(Vec::new());
     };
     let length = usize::try_from(higher.height.0.checked_sub(lower.height.0)?).ok()?;

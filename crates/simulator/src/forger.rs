@@ -119,8 +119,9 @@ impl Forgery<'_> {
             },
             Message::ViewStart(signed) => self.alter_statement(signed),
             Message::Statements(page) => match page.records.first_mut() {
-                Some(record) if self.random.draw_bool(0.5) => {
-                    self.alter_statement(&mut record.signed)
+                Some(shared) if self.random.draw_bool(0.5) => {
+                    shared.is_committed ^= self.random.draw_bool(0.5);
+                    self.alter_statement(&mut shared.record.signed)
                 }
                 _ => alter_list(&mut page.records, self.random),
             },

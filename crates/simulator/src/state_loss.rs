@@ -51,7 +51,11 @@ impl Simulation {
         if part != StatePart::Data {
             host.enclave.stored_counter = backup.counter;
         }
-        self.environment.checker.record_state_loss(&host.identity, part);
+        let checker = &mut self.environment.checker;
+        checker.record_state_loss(&host.identity, part);
+        if checker.must_detect_old_counter(host) {
+            checker.record_detected_loss(&host.identity);
+        }
     }
 
     /// R4: the node counts as a fault until it votes in a view above all in which it has signed.

@@ -19,7 +19,7 @@ pub(crate) type EvidenceFiles = Arc<Mutex<BTreeMap<PathBuf, Vec<u8>>>>;
 /// Keeps evidence forever, one file each.
 ///
 /// A broken enclave can sign any number of conflicts, so only the first evidence of each epoch,
-/// node and kind is kept.
+/// node and kind is kept, or the first one without omitted headers.
 pub struct EvidenceStore {
     directory: PathBuf,
     stored: Vec<VerifiedEvidence>,
@@ -40,7 +40,7 @@ impl EvidenceStore {
         for (path, evidence) in read_evidence_files(&directory)? {
             let verified = evidence.and_then(|evidence| {
                 let committee = epochs.get_committee(evidence.epoch).ok()?;
-                evidence.verify(committee).ok()
+                evidence.start_verification(committee).ok()?.finish_stored().ok()
             });
             match verified {
                 Some(evidence) => {
@@ -54,16 +54,20 @@ impl EvidenceStore {
     }
 
     /// Stores `evidence` durably, or on a full disk leaves that to a background thread. Returns false if
-    /// its epoch, node and kind are already stored.
+    /// it keeps other evidence of that epoch, node and kind.
     pub fn insert(&mut self, evidence: &VerifiedEvidence) -> Result<bool, StorageError> {
         let get_key = |evidence: &Evidence| (evidence.epoch, evidence.node_id, evidence.kind);
         let key @ (epoch, node_id, kind) = get_key(evidence);
-        if self.stored.iter().any(|stored| get_key(stored) == key) {
+        let previous = self.stored.iter().find(|stored| get_key(stored) == key);
+        if previous.is_some_and(|previous| !evidence.supersedes_evidence(previous)) {
             return Ok(false);
         }
         let name = format!("epoch-{epoch}-node-{node_id}-kind-{}.{EVIDENCE_EXTENSION}", kind as u8);
         let bytes = EVIDENCE_FILE_KIND.encode(&**evidence);
         let path = self.directory.join(name);
+        // The background threads must not write the superseded content again.
+        self.files.lock().remove(&path);
+        self.unwritten_files.lock().remove(&path);
         let files = match write_evidence_file(&path, &bytes) {
             Err(error) if error.is_out_of_space() => {
                 tracing::error!(%error, "the disk is full: evidence stays in memory until it has space");
@@ -72,6 +76,7 @@ impl EvidenceStore {
             result => result.map(|()| &self.files)?,
         };
         files.lock().insert(path, bytes);
+        self.stored.retain(|stored| get_key(stored) != key);
         self.stored.push(evidence.clone());
         Ok(true)
     }

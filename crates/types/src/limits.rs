@@ -16,7 +16,7 @@ pub const MAX_BLOCK_BATCHES: usize = 1024;
 pub const MAX_BLOCK_BYTES: usize = 8 << 20;
 /// How far a block's height may exceed the height of its `prepared` ancestor (S2).
 pub const PIPELINE_WINDOW: u64 = 64;
-/// The most headers that link two statements in one piece of evidence.
+/// The most linking headers of evidence in one message or line.
 pub const MAX_EVIDENCE_HEADERS: usize = 1024;
 /// The fewest voting nodes in a configuration.
 pub const MIN_NODES: usize = 4;

@@ -9,10 +9,8 @@ use std::time::Duration;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{BlockId, Epoch, EpochChain, Height, NodeId};
 
-use super::record::{
-    StatementRecord, find_deciding_height, find_signed_block, is_committed_statement, is_valid,
-};
-use super::sample::{ReceivedStatement, select_samples};
+use super::received::{ReceivedStatement, select_highest};
+use super::record::{StatementRecord, find_deciding_height, is_committed_statement, is_valid};
 use super::sharing::Progress;
 use crate::Timestamp;
 
@@ -121,6 +119,12 @@ impl Inbox {
         ids.push_back((epoch, block));
     }
 
+    /// Whether `record` names one of the newest committed blocks, which the store may not see yet.
+    pub fn is_recently_committed(&self, record: &StatementRecord) -> bool {
+        let find_id = |height| self.committed_ids.find_id(record.epoch, height);
+        is_committed_statement(&record.signed.statement, find_id)
+    }
+
     /// Whether a statement has to go to the store now.
     pub fn is_request_due(&mut self, context: Context) -> bool {
         let is_due = |(received, received_at): &mut (ReceivedStatement, Timestamp)| {
@@ -142,7 +146,7 @@ impl Inbox {
         taken
     }
 
-    /// Replaces the committed statements by their samples, so that a store which waits for a disk or
+    /// Replaces the committed statements by the highest ones, so that a store which waits for a disk or
     /// an archive fills no honest peer's queue. Takes only the queues that have doubled, so the cost
     /// per received statement is constant.
     pub fn compact_queues(&mut self, epochs: &EpochChain) {
@@ -191,7 +195,7 @@ impl Queue {
                 if !received.is_verified {
                     taken_weight += weight;
                     let StatementRecord { epoch, signed, .. } = &received.record;
-                    let block = find_signed_block(&signed.statement).map(|block| (*epoch, block));
+                    let block = signed.statement.find_block().map(|block| (*epoch, block));
                     let is_repeated = block.is_some() && block == previous_block;
                     uncommitted_count += usize::from(!received.is_committed && !is_repeated);
                     previous_block = block;
@@ -213,7 +217,7 @@ impl Queue {
         let mut are_all_valid = true;
         let queued = self.statements.iter().map(|(received, _)| received);
         let committed = queued.filter(|received| committed_ids.is_committed(received));
-        let samples = select_samples(committed, |epoch, signed| {
+        let highest = select_highest(committed, |epoch, signed| {
             are_all_valid = are_all_valid && is_valid(epochs, epoch, signed);
             true
         });
@@ -221,10 +225,10 @@ impl Queue {
             return;
         }
         let previous = std::mem::take(self);
-        for (epoch, signed) in samples {
+        for (epoch, signed) in highest {
             let record = StatementRecord { epoch, signed, headers: Vec::new() };
-            let sample = ReceivedStatement { record, is_committed: true, is_verified: true };
-            self.push_statement(sample, Timestamp::ZERO);
+            let received = ReceivedStatement { record, is_committed: true, is_verified: true };
+            self.push_statement(received, Timestamp::ZERO);
         }
         for (received, received_at) in previous.statements {
             if !committed_ids.is_committed(&received) {

@@ -2,16 +2,16 @@
 //!
 //! The [`Witness`] runs with consensus. It queues every statement that arrives, and hands them to
 //! the [`statement_store`], which runs on a thread of its own, compares them with everything that it
-//! has stored, and shares with all peers each statement that is not on the committed chain. Of two
-//! conflicting statements at least one is of that kind, so it reaches the node that holds the other.
+//! has stored, and shares them with all peers. Of two conflicting statements at least one is not on the
+//! committed chain. Such a statement is shared at once, so it reaches the node that holds the other.
 //!
 //! No flood hides a statement: the replica handles a message only after all its statements are
 //! queued, and a peer whose queue is full is paused.
 
 mod inbox;
 mod newest;
+mod received;
 mod record;
-mod sample;
 mod sharing;
 mod statement_store;
 #[cfg(test)]
@@ -28,20 +28,23 @@ use nuvale_types::{
 
 use self::inbox::{Context, FULL_QUEUE_WEIGHT, Inbox, MAX_PIPELINE_LEAD, Source};
 use self::newest::NewestStatements;
+use self::received::ReceivedStatement;
 pub use self::record::StatementRecord;
-use self::record::{Extractor, find_certificate};
-use self::sample::ReceivedStatement;
-use self::sharing::{MAX_PAGE_WEIGHT, Progress, Sharing};
-pub use self::sharing::{ShareCursor, StatementPage};
+use self::record::{Extractor, StatementKind, find_certificate, get_kind};
+use self::sharing::{MAX_PAGE_WEIGHT, Progress, Sharing, is_page_urgent};
+pub use self::sharing::{ShareCursor, SharedRecord, StatementPage};
 pub use self::statement_store::{
     CommittedBlocks, KeyValue, MemoryStore, OrderedMap, StoreRequest, StoreResponse,
     handle_store_request, load_statement_store,
 };
-use crate::clock::ClusterClock;
 use crate::{Envelope, Message, Recipients, Timestamp};
 
 /// The least time from the store's response to the next request. Each request costs one write.
 const STORE_INTERVAL: Duration = Duration::from_millis(200);
+/// While blocks commit, one peer per interval gets the committed statements, and the node's own are stored.
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// Without a commit for that long, each request is a round with this many peers.
+const IDLE_ROUND_PEER_COUNT: usize = 2;
 /// How often the queues are compacted while the store does not respond.
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(1);
 /// The least time between two writes that one peer's votes bring forward.
@@ -90,8 +93,10 @@ pub(crate) struct Witness {
     highest_logged: (Epoch, Height),
     /// Of the last call to `advance`.
     progress: Progress,
-    /// B6: the nodes whose times were ahead in the last request.
-    stored_ahead_ids: BTreeSet<NodeId>,
+    last_commit_at: Timestamp,
+    last_round_at: Timestamp,
+    /// R2: the last of each kind that this node's enclave has signed since the previous request.
+    own_statements: BTreeMap<StatementKind, (Epoch, SignedStatement)>,
     events: VecDeque<WitnessEvent>,
 }
 
@@ -121,7 +126,9 @@ impl Witness {
             is_expedited: false,
             highest_logged: (Epoch(0), Height(0)),
             progress: Progress { epoch: Epoch(0), view: View(0), committed_height: Height(0) },
-            stored_ahead_ids: BTreeSet::new(),
+            last_commit_at: Timestamp::ZERO,
+            last_round_at: Timestamp::ZERO,
+            own_statements: BTreeMap::new(),
             events: VecDeque::new(),
         }
     }
@@ -160,10 +167,10 @@ impl Witness {
         let peak_weight = self.get_peak_weight(sender);
         VerifyError::check_limit("the queued weight", peak_weight, FULL_QUEUE_WEIGHT)?;
         match &envelope.message {
-            Message::Evidence(evidence) => self.handle_evidence(sender, evidence, epochs)?,
+            Message::Evidence(evidence) => self.handle_evidence(now, sender, evidence, epochs)?,
             Message::FetchEvidence => drop(self.evidence_askers.insert(sender)),
             Message::Statements(page) => {
-                let weight = page.records.iter().map(StatementRecord::get_weight).sum();
+                let weight = page.records.iter().map(|shared| shared.record.get_weight()).sum();
                 VerifyError::check_limit("the page's weight", weight, MAX_PAGE_WEIGHT)?;
                 let page_count = self.count_queued_pages(sender) + 1;
                 VerifyError::check_limit("the queued page count", page_count, MAX_QUEUED_PAGES)?;
@@ -212,7 +219,7 @@ impl Witness {
         }
         // This evidence is durable before the message has any other effect.
         if let Some((evidence, committee)) = conflict.zip(committee)
-            && !self.proofs.contains_key(&get_proof_key(&evidence))
+            && self.is_evidence_needed(&evidence)
             && self.checked_peers.insert(sender)
             && let Ok(evidence) = evidence.verify(committee)
         {
@@ -248,6 +255,7 @@ impl Witness {
         blocks: impl Iterator<Item = BlockId>,
     ) {
         let epoch = certificate.header.epoch;
+        self.last_commit_at = now;
         blocks.for_each(|block| self.inbox.record_committed_block(epoch, block));
         if !certificate.header.is_recovery() {
             self.build_log_extractor(now, epoch, None).extract_from_certificate(certificate);
@@ -273,6 +281,12 @@ impl Witness {
     /// Otherwise one that another node relayed counts only when the store has verified it.
     pub fn record_verified(&mut self, epoch: Epoch, signed: SignedStatement) {
         self.newest.record_verified(epoch, signed);
+    }
+
+    /// R2: takes what this node's enclave has signed, which shows later whether its counter went back.
+    pub fn record_own_statement(&mut self, epoch: Epoch, signed: SignedStatement) {
+        self.newest.record_verified(epoch, signed);
+        self.own_statements.insert(get_kind(&signed.statement), (epoch, signed));
     }
 
     /// Like [`Witness::record_verified`], for each vote.
@@ -314,7 +328,9 @@ impl Witness {
         for (epoch, signed) in response.verified_statements {
             self.newest.record_verified(epoch, signed);
         }
-        response.evidence.into_iter().for_each(|evidence| self.keep_evidence(evidence));
+        let mut found = response.evidence;
+        found.sort_by_key(|evidence| evidence.has_omitted_headers());
+        found.into_iter().for_each(|evidence| self.keep_evidence(evidence));
         for (peer, message) in response.messages {
             if matches!(message, Message::Statements(_)) {
                 self.sharing.record_sent_page(peer, now);
@@ -339,7 +355,7 @@ impl Witness {
         epochs: &EpochChain,
         view: View,
         committed_height: Height,
-        clock: &ClusterClock,
+        own_id: NodeId,
     ) {
         let progress = Progress { epoch: epochs.current().epoch(), view, committed_height };
         self.progress = progress;
@@ -359,32 +375,27 @@ impl Witness {
         let logged_height = self.get_logged_height();
         let is_behind = reached_height.0 > logged_height.0 + MAX_PIPELINE_LEAD / 2;
         let context = Context { now, progress, logged_height, is_behind, is_shutting_down };
-        let (ready_peers, shared_end) = (self.sharing.list_ready_peers(now), self.sharing.end);
-        let is_page_due = ready_peers.iter().any(|(_, cursor)| *cursor != Some(shared_end));
-        let ahead_ids = clock.list_ahead_nodes(now);
-        if is_page_due
-            || !ahead_ids.is_subset(&self.stored_ahead_ids)
+        let ready_peers = self.sharing.list_ready_peers(now, own_id);
+        let iter_cursors = || ready_peers.iter().map(|(_, cursor)| *cursor);
+        let is_idle = now >= self.last_commit_at + ROUND_INTERVAL;
+        let is_round_due =
+            is_shutting_down || is_idle || now >= self.last_round_at + ROUND_INTERVAL;
+        let has_round_work = iter_cursors().any(|cursor| cursor != Some(self.sharing.end))
+            || !self.own_statements.is_empty()
+            || !self.received_pages.is_empty();
+        if is_round_due && has_round_work
+            || iter_cursors().any(|cursor| is_page_urgent(cursor, self.sharing.end))
             || self.next_search_at.is_some_and(|time| time <= now)
-            || !self.received_pages.is_empty()
+            || self.received_pages.values().any(|queue| queue.len() > 1 || !queue[0].may_wait())
             || self.inbox.is_request_due(context)
         {
-            (self.is_store_busy, self.next_step_at) = (true, now + COMPACTION_INTERVAL);
-            let queues = self.received_pages.iter_mut();
-            let pages =
-                queues.filter_map(|(peer, queue)| Some((*peer, queue.pop_front()?))).collect();
-            self.received_pages.retain(|_, queue| !queue.is_empty());
-            self.events.push_back(WitnessEvent::StoreStatements(StoreRequest {
-                epochs: epochs.clone(),
-                progress,
-                logged_height,
-                statements: self.inbox.take_statements(context),
-                pages,
-                ready_peers,
-                shared_end,
-                highest_times_ms: clock.list_highest_times(),
-            }));
-            self.stored_ahead_ids = ahead_ids;
-            self.checked_peers.clear();
+            let round_peer_count = match (is_shutting_down, is_idle) {
+                (true, _) => usize::MAX,
+                (_, true) => IDLE_ROUND_PEER_COUNT,
+                // A round that is almost due shares the write of this request.
+                _ => usize::from(now + STORE_INTERVAL >= self.last_round_at + ROUND_INTERVAL),
+            };
+            self.request_store(context, epochs, ready_peers, round_peer_count);
         }
         if is_shutting_down && self.received_pages.is_empty() && !self.inbox.is_request_due(context)
         {
@@ -395,15 +406,66 @@ impl Witness {
         }
     }
 
+    fn request_store(
+        &mut self,
+        context: Context,
+        epochs: &EpochChain,
+        ready_peers: Vec<(NodeId, Option<ShareCursor>)>,
+        round_peer_count: usize,
+    ) {
+        (self.is_store_busy, self.next_step_at) = (true, context.now + COMPACTION_INTERVAL);
+        if round_peer_count > 0 {
+            self.last_round_at = context.now;
+        }
+        let queues = self.received_pages.iter_mut();
+        let pages: BTreeMap<_, _> =
+            queues.filter_map(|(peer, queue)| Some((*peer, queue.pop_front()?))).collect();
+        self.received_pages.retain(|_, queue| !queue.is_empty());
+        let mut statements = self.inbox.take_statements(context);
+        // The store then verifies only the highest of these, and reads no header for any.
+        for SharedRecord { record, .. } in pages.values().flat_map(|page| &page.records) {
+            if self.inbox.is_recently_committed(record) {
+                let record = record.clone();
+                statements.push(ReceivedStatement {
+                    record,
+                    is_committed: true,
+                    is_verified: false,
+                });
+            }
+        }
+        self.events.push_back(WitnessEvent::StoreStatements(StoreRequest {
+            epochs: epochs.clone(),
+            progress: context.progress,
+            logged_height: context.logged_height,
+            statements,
+            pages,
+            ready_peers,
+            round_peer_count,
+            shared_end: self.sharing.end,
+            own_statements: std::mem::take(&mut self.own_statements).into_values().collect(),
+        }));
+        self.checked_peers.clear();
+    }
+
     fn handle_evidence(
         &mut self,
+        now: Timestamp,
         sender: NodeId,
         evidence: &Evidence,
         epochs: &EpochChain,
     ) -> Result<(), VerifyError> {
         let epoch = evidence.epoch;
         match epochs.get_committee(epoch) {
-            Ok(_) if self.proofs.contains_key(&get_proof_key(evidence)) => {}
+            Ok(_) if !self.is_evidence_needed(evidence) => {}
+            // The store checks the two statements against the log, once it can read both heights.
+            Ok(_) if evidence.has_omitted_headers() => {
+                for signed in [evidence.second, evidence.first] {
+                    let record = StatementRecord { epoch, signed, headers: Vec::new() };
+                    let received =
+                        ReceivedStatement { record, is_committed: false, is_verified: false };
+                    self.inbox.get_queue(Source::Peer(sender)).push_statement(received, now);
+                }
+            }
             Ok(committee) => self.keep_evidence(evidence.clone().verify(committee)?),
             Err(_) => {
                 let range = self.postponed_evidence.entry(sender).or_insert((epoch, epoch));
@@ -428,8 +490,13 @@ impl Witness {
         }
     }
 
+    fn is_evidence_needed(&self, evidence: &Evidence) -> bool {
+        let stored = self.proofs.get(&get_proof_key(evidence));
+        stored.is_none_or(|stored| evidence.supersedes_evidence(stored))
+    }
+
     pub fn keep_evidence(&mut self, evidence: VerifiedEvidence) {
-        if self.proofs.contains_key(&get_proof_key(&evidence)) {
+        if !self.is_evidence_needed(&evidence) {
             return;
         }
         tracing::warn!(node_id = %evidence.node_id, kind = ?evidence.kind, "found evidence of a broken enclave");

@@ -57,15 +57,7 @@ pub(super) fn get_kind(statement: &Statement) -> StatementKind {
 }
 
 pub(super) fn get_slot(statement: &Statement) -> Slot {
-    (statement.view(), find_signed_block(statement).map_or(Height(0), |block| block.height))
-}
-
-/// The block that a proposal or vote names.
-pub(super) fn find_signed_block(statement: &Statement) -> Option<BlockId> {
-    match *statement {
-        Statement::Proposal(block) | Statement::Vote(block) => Some(block),
-        Statement::Report { .. } | Statement::ViewStart { .. } => None,
-    }
+    (statement.view(), statement.find_block().map_or(Height(0), |block| block.height))
 }
 
 /// The height whose commit decides whether `statement` is a committed statement. No report is one.

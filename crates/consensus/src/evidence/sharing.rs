@@ -14,21 +14,32 @@ const PAGE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The highest total weight of a page's records, about 150 KB.
 pub(super) const MAX_PAGE_WEIGHT: usize = 1024;
 
-/// A prefix of one node's shared list. The digest tells apart the lists that a node had before and
-/// after it lost its disk.
+/// A prefix of one node's shared list, which only that node interprets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ShareCursor {
+    /// The replaced records count too.
     pub record_count: u64,
+    /// Of the permanent records. It tells apart the lists that a node had before and after it lost its disk.
     pub digest: Digest,
 }
 
 impl ShareCursor {
     pub const START: Self = Self { record_count: 0, digest: Digest::ZERO };
 
-    pub(super) fn advance_past(self, record: &StatementRecord) -> Self {
-        let digest = Digest::hash_parts(&[&self.digest.0, &encode(record)]);
+    pub(super) fn advance_past(self, record: &StatementRecord, is_permanent: bool) -> Self {
+        let hash_record = || Digest::hash_parts(&[&encode(&self), &encode(record)]);
+        let digest = if is_permanent { hash_record() } else { self.digest };
         Self { record_count: self.record_count + 1, digest }
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SharedRecord {
+    /// The prefix that ends with this record.
+    pub cursor: ShareCursor,
+    pub record: StatementRecord,
+    /// The sender's claim. A false one has no other effect than not sending the record.
+    pub is_committed: bool,
 }
 
 /// How far a node has come.
@@ -51,15 +62,26 @@ impl Progress {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StatementPage {
     pub start: ShareCursor,
-    pub records: Vec<StatementRecord>,
+    pub records: Vec<SharedRecord>,
     pub(super) sender_progress: Progress,
 }
 
 impl StatementPage {
-    /// Whether it has all records of `earlier`, as when an honest peer repeats an unanswered page.
+    /// Whether it has all uncommitted records of `earlier`, as when an honest peer repeats an unanswered page.
     pub(super) fn supersedes_page(&self, earlier: &Self) -> bool {
+        let mut records = self.iter_uncommitted();
         earlier.records.is_empty()
-            || self.start == earlier.start && self.records.starts_with(&earlier.records)
+            || self.start == earlier.start
+                && earlier.iter_uncommitted().all(|record| records.next() == Some(record))
+    }
+
+    /// Whether the page may wait for the next round, because it has committed statements alone.
+    pub(super) fn may_wait(&self) -> bool {
+        !self.records.is_empty() && self.iter_uncommitted().next().is_none()
+    }
+
+    fn iter_uncommitted(&self) -> impl Iterator<Item = &StatementRecord> {
+        self.records.iter().filter(|shared| !shared.is_committed).map(|shared| &shared.record)
     }
 }
 
@@ -106,13 +128,23 @@ impl Sharing {
         }
     }
 
-    /// The peers that may be sent a page, those that have waited longest first.
-    pub fn list_ready_peers(&self, now: Timestamp) -> Vec<(NodeId, Option<ShareCursor>)> {
+    /// The peers that may be sent a page, those that have waited longest first. Among equals, each node
+    /// starts after its own ID, so that the nodes of a round choose different peers.
+    pub fn list_ready_peers(
+        &self,
+        now: Timestamp,
+        own_id: NodeId,
+    ) -> Vec<(NodeId, Option<ShareCursor>)> {
         let is_ready = |progress: &PeerProgress| {
             !progress.is_page_unanswered || now >= progress.sent_at + PAGE_RETRY_INTERVAL
         };
         let mut peers: Vec<_> = self.peers.iter().filter(|peer| is_ready(peer.1)).collect();
-        peers.sort_by_key(|(_, progress)| progress.sent_at);
+        peers.sort_by_key(|(peer, progress)| (progress.sent_at, peer.0.wrapping_sub(own_id.0)));
         peers.into_iter().map(|(peer, progress)| (*peer, progress.cursor)).collect()
     }
+}
+
+/// Whether a peer with `cursor` may lack a permanent record of the list up to `end`.
+pub(super) fn is_page_urgent(cursor: Option<ShareCursor>, end: ShareCursor) -> bool {
+    cursor.is_none_or(|cursor| cursor.digest != end.digest)
 }

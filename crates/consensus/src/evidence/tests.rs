@@ -1,6 +1,6 @@
 //! The witness and its store, on a chain of headers and without a replica.
 
-mod known_issues;
+mod committed;
 
 use nuvale_types::fixtures::{build_committee, sign_statement};
 use nuvale_types::{
@@ -35,10 +35,10 @@ struct Node {
     store: MemoryStore,
     ledger: Ledger,
     epochs: EpochChain,
-    clock: ClusterClock,
     now: Timestamp,
     evidence: Vec<VerifiedEvidence>,
     sent: Vec<Message>,
+    recipients: Vec<Recipients>,
 }
 
 fn build_chain(
@@ -80,6 +80,14 @@ fn invent_block(view: u64, height: u64) -> BlockId {
     BlockId { view: View(view), height: Height(height), digest: Digest::ZERO }
 }
 
+fn build_shared_records(records: impl IntoIterator<Item = StatementRecord>) -> Vec<SharedRecord> {
+    let append_record = |cursor: &mut ShareCursor, record| {
+        *cursor = cursor.advance_past(&record, true);
+        Some(SharedRecord { cursor: *cursor, record, is_committed: false })
+    };
+    records.into_iter().scan(ShareCursor::START, append_record).collect()
+}
+
 impl Node {
     fn new(committed_count: u64) -> Self {
         let committee = build_committee(4, 1);
@@ -88,10 +96,10 @@ impl Node {
             store: MemoryStore::new(),
             ledger: Ledger(build_chain(&committee, None, committed_count, 0), 0..0),
             epochs: EpochChain::from_committee(committee),
-            clock: ClusterClock::default(),
             now: Timestamp::ZERO,
             evidence: Vec::new(),
             sent: Vec::new(),
+            recipients: Vec::new(),
         }
     }
 
@@ -143,11 +151,14 @@ impl Node {
     fn run_interval(&mut self, interval: Duration) -> bool {
         self.now += interval;
         let committed_height = Height(self.ledger.0.len() as u64);
-        self.witness.advance(self.now, &self.epochs, VIEW, committed_height, &self.clock);
+        self.witness.advance(self.now, &self.epochs, VIEW, committed_height, NodeId(0));
         let mut has_requested = false;
         while let Some(event) = self.witness.poll_event() {
             match event {
-                WitnessEvent::Send(_, message) => self.sent.push(message),
+                WitnessEvent::Send(recipients, message) => {
+                    self.recipients.push(recipients);
+                    self.sent.push(message);
+                }
                 WitnessEvent::StoreEvidence(evidence) => self.evidence.push(evidence),
                 WitnessEvent::StoreStatements(request) => {
                     let response = handle_store_request(&mut self.store, &self.ledger, request);
@@ -161,6 +172,7 @@ impl Node {
 
     fn commit_block(&mut self, block: &Arc<Block>) {
         self.witness.inbox.record_committed_block(Epoch(0), block.header.compute_id());
+        self.witness.last_commit_at = self.now;
         self.ledger.0.push(block.clone());
     }
 
@@ -180,7 +192,8 @@ impl Node {
             let headers: Vec<_> =
                 std::iter::successors(Some(first), build_child).take(64).collect();
             let signed = self.sign_statement(Statement::Vote(headers[63].compute_id()));
-            let records = vec![StatementRecord { epoch: Epoch(0), signed, headers }];
+            let records =
+                build_shared_records([StatementRecord { epoch: Epoch(0), signed, headers }]);
             let page = StatementPage { start: ShareCursor::START, records, sender_progress };
             self.receive_message(SIGNER_ID, Message::Statements(page));
             self.run_interval(STORE_INTERVAL);
@@ -213,40 +226,7 @@ impl Node {
 const CONFLICTING_VOTES: [EvidenceKind; 1] = [EvidenceKind::ConflictingVotes];
 
 #[test]
-fn committed_votes_take_constant_space_per_window_and_are_not_shared() {
-    let mut node = Node::new(3000);
-    for height in 1..=3000 {
-        node.receive_vote(node.get_committed_id(height));
-        if height % 100 == 0 {
-            assert_eq!(node.store_statements(), []);
-        }
-    }
-    assert_eq!(node.store.len(), [1, 1024, 2048, 3000].len());
-    assert_eq!(node.witness.sharing.end, ShareCursor::START);
-}
-
-#[test]
-fn the_sample_keeps_every_conflict_within_the_header_limit() {
-    let committed = Node::new(2200).ledger.0;
-    for (invented_height, is_provable) in
-        [(75, false), (76, true), (1100, true), (1500, true), (2100, true), (2101, false)]
-    {
-        let mut node = Node { ledger: Ledger(committed.clone(), 0..0), ..Node::new(0) };
-        for height in [1500, 1100, 2000, 1800, 2100] {
-            node.receive_vote(node.get_committed_id(height));
-            node.store_statements();
-        }
-        node.receive_vote(invent_block(1, invented_height));
-        assert_eq!(
-            node.store_statements() == CONFLICTING_VOTES,
-            is_provable,
-            "height {invented_height}"
-        );
-    }
-}
-
-#[test]
-fn invalid_votes_do_not_displace_a_valid_one_from_the_sample() {
+fn invalid_votes_do_not_displace_a_valid_one() {
     let mut node = Node::new(10);
     for height in 1..=10 {
         node.receive_signed_vote(SIGNER_ID, node.get_committed_id(height), Signature::ZERO);
@@ -444,7 +424,7 @@ fn build_page(node: &Node, blocks: impl IntoIterator<Item = BlockId>) -> Message
     };
     Message::Statements(StatementPage {
         start: ShareCursor::START,
-        records: blocks.into_iter().map(build_record).collect(),
+        records: build_shared_records(blocks.into_iter().map(build_record)),
         sender_progress: Progress { epoch: Epoch(0), view: VIEW, committed_height: Height(0) },
     })
 }
@@ -499,6 +479,12 @@ fn committed_statements_cost_one_request_per_second() {
     let mut request_count = 0;
     for block in std::mem::take(&mut node.ledger.0) {
         node.receive_vote(block.header.compute_id());
+        let own_vote = sign_statement(
+            node.epochs.current(),
+            NodeId(0),
+            Statement::Vote(block.header.compute_id()),
+        );
+        node.witness.record_own_statement(Epoch(0), own_vote);
         node.commit_block(&block);
         request_count += usize::from(node.run_interval(Duration::from_millis(10)));
     }
@@ -580,7 +566,12 @@ fn a_node_that_is_behind_shares_none_of_the_votes_ahead_of_it() {
     node.ledger.0.extend(later_blocks);
     node.receive_vote(invent_block(1, block.height.0));
     assert_eq!(node.store_statements(), CONFLICTING_VOTES);
-    assert_eq!(node.witness.sharing.end.record_count, 1);
+    node.witness.handle_connection(PEER_ID, true);
+    node.run_interval(STORE_INTERVAL);
+    node.receive_message(PEER_ID, Message::HaveStatements(ShareCursor::START));
+    node.run_interval(STORE_INTERVAL);
+    let Some(Message::Statements(page)) = node.sent.last() else { panic!("{:?}", node.sent) };
+    assert_eq!(page.records.iter().filter(|shared| !shared.is_committed).count(), 1);
 }
 
 #[test]
@@ -686,7 +677,7 @@ fn neither_a_future_epoch_nor_a_gap_hides_a_record_of_a_page() {
         };
         match has_gap {
             true => page.start.record_count = 3,
-            false => page.records[0].epoch = Epoch(9),
+            false => page.records[0].record.epoch = Epoch(9),
         }
         node.receive_message(PEER_ID, Message::Statements(page));
         assert_eq!(node.store_statements(), CONFLICTING_VOTES);
@@ -754,10 +745,12 @@ fn late_headers_neither_lengthen_a_request_nor_lose_a_comparison() {
     }
     records.extend(chain[1..999].iter().rev().map(|block| build_header_record(block.header)));
     let progress = Progress { epoch: Epoch(0), view: VIEW, committed_height: Height(0) };
-    for records in records.chunks(MAX_PAGE_WEIGHT / 3).map(<[_]>::to_vec) {
+    for records in records.chunks(MAX_PAGE_WEIGHT / 3).map(<[_]>::to_vec).map(build_shared_records)
+    {
         let page = StatementPage { start: ShareCursor::START, records, sender_progress: progress };
         let request = StoreRequest {
-            highest_times_ms: BTreeMap::new(),
+            own_statements: Vec::new(),
+            round_peer_count: 0,
             epochs: node.epochs.clone(),
             progress,
             logged_height: Height(0),
@@ -814,21 +807,6 @@ fn padding_with_higher_slots_evicts_no_recent_vote() {
 }
 
 #[test]
-fn an_implausible_time_is_stored_once_and_ends_with_a_later_commit() {
-    let mut node = Node::new(5);
-    node.clock.record_time(PEER_ID, 1_000, node.now);
-    assert!(!node.run_interval(STORE_INTERVAL));
-    node.clock.record_time(PEER_ID, 60_000, node.now);
-    assert!(node.run_interval(STORE_INTERVAL));
-    node.clock.record_time(PEER_ID, 61_000, node.now);
-    assert!(!node.run_interval(STORE_INTERVAL));
-    let response = load_statement_store(&mut node.store, &node.epochs);
-    let find_times = |epoch, height| response.find_highest_times((Epoch(epoch), Height(height)));
-    assert_eq!(find_times(0, 5), Some(&[(PEER_ID, 60_000)].into()));
-    assert_eq!([find_times(0, 6), find_times(1, 0)], [None; 2]);
-}
-
-#[test]
 fn slots_are_reserved_along_a_long_uncommitted_chain() {
     let mut node = Node::new(1000);
     let uncommitted = node.ledger.0.split_off(5);
@@ -841,4 +819,21 @@ fn slots_are_reserved_along_a_long_uncommitted_chain() {
     node.restart();
     node.receive_vote(uncommitted.last().unwrap().header.compute_id());
     assert_eq!(node.store_statements(), CONFLICTING_VOTES);
+}
+
+/// The store finds the pair later, unless the node crashes first.
+#[test]
+fn an_invalid_vote_between_two_votes_of_a_slot_delays_no_evidence() {
+    let has_evidence = |has_invalid_vote| {
+        let mut node = Node::new(5);
+        node.receive_vote(node.get_committed_id(5));
+        if has_invalid_vote {
+            let block = BlockId { digest: Digest([1; 32]), ..invent_block(1, 5) };
+            node.receive_signed_vote(SIGNER_ID, block, INVALID_SIGNATURE);
+        }
+        node.receive_vote(invent_block(1, 5));
+        matches!(node.witness.poll_event(), Some(WitnessEvent::StoreEvidence(_)))
+    };
+    assert!(has_evidence(false));
+    nuvale_test_support::expect_failure(has_evidence(true));
 }

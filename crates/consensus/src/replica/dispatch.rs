@@ -38,16 +38,14 @@ impl Replica {
             }
             Input::LogDurable { record_count } => self.core.set_durable_record_count(record_count),
             Input::EnclaveResponse(channel, response) => {
+                self.record_own_statement(&response);
                 self.rejoin.handle_enclave_response(self.config.epoch(), &response);
                 if let Some(event) = self.core.handle_enclave_response(channel, response) {
                     self.apply_enclave_event(event);
                 }
             }
             Input::EnclaveRestarted(counter) => self.handle_enclave_restart(*counter),
-            Input::StatementsStored(response) => {
-                let _ = response.find_highest_times(Default::default());
-                self.witness.handle_store_response(now, response);
-            }
+            Input::StatementsStored(response) => self.witness.handle_store_response(now, response),
             Input::Evidence(evidence) => self.witness.keep_evidence(evidence),
             Input::BlockRepaired(block) => {
                 self.core.restore_committed_block(block);
@@ -253,7 +251,6 @@ impl Replica {
             EnclaveEvent::ProposalRefused => self.handle_refused_proposal(),
             EnclaveEvent::Voted { votes, validated_at } => {
                 self.pacemaker.record_vote(validated_at, self.environment.now());
-                self.record_own_vote(&votes);
                 self.repeater.send_votes(votes.clone(), &self.config, &mut self.environment);
                 // The only error is that a new epoch has taken this node's vote away.
                 let _ = self.handle_votes(self.config.node_id, &votes);

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use nuvale_types::{Block, NodeId, NodeSignature, Statement};
+use nuvale_enclave::Response;
+use nuvale_types::{Block, NodeId, SignedStatement};
 
 use super::Replica;
 use crate::evidence::WitnessEvent;
-use crate::{Output, Recipients, Timestamp, Vote};
+use crate::{Output, Recipients, Timestamp};
 
 impl Replica {
     /// P5: whether `peer` has sent more statements than the store has handled. The driver then holds
@@ -34,12 +35,13 @@ impl Replica {
         }
     }
 
-    /// R2: the last vote tells after a restart of the enclave whether its counter went back.
-    pub(super) fn record_own_vote(&mut self, votes: &[Vote]) {
-        if let Some(&Vote { block, signature, .. }) = votes.last() {
-            let signed = NodeSignature { node_id: self.config.node_id, signature };
-            self.witness
-                .record_verified(self.config.epoch(), signed.attach_to(Statement::Vote(block)));
+    /// R2: the last statement tells after a restart whether the counter went back.
+    pub(super) fn record_own_statement(&mut self, response: &Response) {
+        if let Response::Signed { epoch, statements } = response
+            && let Some(&(statement, signature)) = statements.last()
+        {
+            let signed = SignedStatement { node_id: self.config.node_id, statement, signature };
+            self.witness.record_own_statement(*epoch, signed);
         }
     }
 
@@ -50,7 +52,7 @@ impl Replica {
             chain.state().epochs(),
             self.core.view(),
             chain.committed_height(),
-            &self.environment.clock,
+            self.config.node_id,
         );
         self.apply_witness_events();
     }

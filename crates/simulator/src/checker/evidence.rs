@@ -1,15 +1,18 @@
 //! P5: evidence names only broken enclaves, and any two conflicting statements that honest nodes
-//! have received become evidence at every honest node.
+//! have received become evidence at every honest node, at any distance. No committed vote depends on the
+//! store of its only recipient, and a node's own store shows an old counter (R2).
 //!
 //! The checker remembers every statement and searches by brute force. It shares only
-//! `Evidence::from_statements` with the nodes.
+//! the verification of `Evidence` with the nodes.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use nuvale_consensus::{Envelope, Message, Timestamp};
+use nuvale_enclave::Response;
 use nuvale_execution::CommittedState;
+use nuvale_types::encoding::decode_prefix;
 use nuvale_types::limits::MAX_EVIDENCE_HEADERS;
 use nuvale_types::{
     BlockId, Digest, Epoch, EpochChain, Evidence, EvidenceKind, Header, NodeId, SignedStatement,
@@ -34,6 +37,8 @@ pub(crate) struct Observation {
     epoch: Epoch,
     signed: SignedStatement,
     header: Option<Box<Header>>,
+    /// It comes from the host's own enclave, and may never be sent.
+    is_own: bool,
 }
 
 /// What one process has received within the last `STORE_DELAY` of its running time.
@@ -56,8 +61,12 @@ impl Observations {
             *vote_count += votes.len();
         }
         let mut observe = |signed: Option<SignedStatement>, header: Option<Header>| {
-            let observation =
-                signed.map(|signed| Observation { epoch, signed, header: header.map(Box::new) });
+            let observation = signed.map(|signed| Observation {
+                epoch,
+                signed,
+                header: header.map(Box::new),
+                is_own: false,
+            });
             self.recent.extend(observation.map(|observation| (self.running_time, observation)));
         };
         let build_proposal = |block, signature| {
@@ -91,6 +100,16 @@ impl Observations {
         }
     }
 
+    pub fn observe_response(&mut self, node_id: NodeId, response: &Response) {
+        if let Response::Signed { epoch, statements } = response
+            && let Some(&(statement, signature)) = statements.last()
+        {
+            let signed = SignedStatement { node_id, statement, signature };
+            let observation = Observation { epoch: *epoch, signed, header: None, is_own: true };
+            self.recent.push_back((self.running_time, observation));
+        }
+    }
+
     /// Removes the statements for whose loss a crash is no longer an excuse.
     pub fn take_stored(&mut self, now: Timestamp, can_store: bool) -> Vec<Observation> {
         let interval = now - std::mem::replace(&mut self.last_step_at, now);
@@ -104,13 +123,6 @@ impl Observations {
 
     pub fn iter_recent(&self) -> impl Iterator<Item = &Observation> {
         self.recent.iter().map(|(_, observation)| observation)
-    }
-}
-
-fn find_signed_block(signed: &SignedStatement) -> Option<BlockId> {
-    match signed.statement {
-        Statement::Proposal(block) | Statement::Vote(block) => Some(block),
-        Statement::Report { .. } | Statement::ViewStart { .. } => None,
     }
 }
 
@@ -141,9 +153,7 @@ impl Checker {
         let mut headers = BTreeMap::new();
         let mut statements = BTreeMap::<_, Vec<SignedStatement>>::new();
         let mut seen = BTreeSet::new();
-        for Observation { epoch, signed, header } in
-            hosts.iter().flat_map(|host| host.iter_observations())
-        {
+        for Observation { epoch, signed, header, .. } in iter_received(hosts) {
             if self.may_conflict(*epoch, signed.node_id)
                 && seen.insert(nuvale_types::encoding::encode(&(epoch, signed, header)))
                 && signed.verify(self.get_committee(*epoch)).is_ok()
@@ -169,8 +179,93 @@ impl Checker {
                 }
             }
         }
+        for evidence in hosts.iter().flat_map(|host| &host.disk.evidence) {
+            self.link_evidence(evidence, &committed)
+                .ok_or(Violation::FalseEvidence(evidence.node_id))?;
+        }
+        self.check_votes_are_exchanged(hosts, &committed)
+    }
+
+    /// Verifies `evidence` as a client does, which reads every omitted header from the ledger.
+    fn link_evidence(
+        &self,
+        evidence: &Evidence,
+        committed: &BTreeMap<Digest, Header>,
+    ) -> Option<()> {
+        let of_epoch = committed.values().filter(|header| header.epoch == evidence.epoch);
+        let headers = LazyCell::new(|| BTreeMap::from_iter(of_epoch.map(|it| (it.height, *it))));
+        let mut verifier =
+            evidence.clone().start_verification(self.get_committee(evidence.epoch)).ok()?;
+        while let Some(heights) = verifier.find_missing_heights() {
+            verifier.push_headers(&[*headers.get(heights.end())?]).ok()?;
+        }
+        verifier.finish_verification().ok().map(drop)
+    }
+
+    /// Each of `hosts` must store, per signer and view, the highest committed vote that any has received.
+    fn check_votes_are_exchanged(
+        &self,
+        hosts: &[&Host],
+        committed: &BTreeMap<Digest, Header>,
+    ) -> Result<(), Violation> {
+        let find_committed_vote = |epoch, signed: &SignedStatement| {
+            let Statement::Vote(block) = signed.statement else { return None };
+            let header = committed.get(&block.digest)?;
+            ((header.epoch, header.view, header.height) == (epoch, block.view, block.height))
+                .then_some(((epoch, signed.node_id, block.view), block.height))
+        };
+        let mut received: Vec<_> = iter_received(hosts)
+            .filter_map(|it| Some((find_committed_vote(it.epoch, &it.signed)?, it.signed)))
+            .collect();
+        received.sort_unstable_by_key(|(vote, _)| *vote);
+        let mut expected_heights = BTreeMap::new();
+        for ((key @ (epoch, ..), height), signed) in received.into_iter().rev() {
+            if !expected_heights.contains_key(&key)
+                && signed.verify(self.get_committee(epoch)).is_ok()
+            {
+                expected_heights.insert(key, height);
+            }
+        }
+        for host in hosts {
+            // The rows of table 0 have the epoch in the key and a statement in the value, and ascend by height.
+            let decode_row = |(key, value): (&Vec<u8>, &Vec<u8>)| {
+                let epoch = Epoch(u64::from_be_bytes(*key[1..].first_chunk()?));
+                find_committed_vote(epoch, &decode_prefix(&mut &value[..]).ok()?)
+            };
+            let stored_heights =
+                BTreeMap::from_iter(host.disk.store.range(..vec![1]).filter_map(decode_row));
+            let mut expected = expected_heights.iter();
+            if let Some((&(epoch, signer_id, view), _)) =
+                expected.find(|(key, height)| stored_heights.get(key) < Some(height))
+            {
+                let node_id = host.identity.node_id();
+                return Err(Violation::MissingVote { node_id, signer_id, epoch, view });
+            }
+        }
         Ok(())
     }
+
+    /// R2: whether `host` has had time to store a statement, of its enclave's newest epoch, that its
+    /// counter lacks. It must then sign nothing as if that counter were current.
+    pub fn must_detect_old_counter(&self, host: &Host) -> bool {
+        let mut own = host.disk.observations.iter().filter(|it| it.is_own);
+        let newest_epoch = self.state_losses.get_signed_epoch(host.identity.get_enclave_id());
+        let Some(counter) = host.enclave.stored_counter else { return false };
+        let enclave_id = find_enclave_id(self.get_committee(newest_epoch), host.identity.node_id());
+        let last_vote = counter.last_vote.map(|vote| (vote.block.view, vote.block.height));
+        let is_missing = |statement: Statement| match statement {
+            Statement::Vote(block) if counter.epoch == newest_epoch => {
+                Some((block.view, block.height)) > last_vote
+            }
+            _ => (newest_epoch, statement.view()) > (counter.epoch, counter.view),
+        };
+        enclave_id == Some(host.identity.get_enclave_id())
+            && own.any(|it| it.epoch == newest_epoch && is_missing(it.signed.statement))
+    }
+}
+
+fn iter_received<'host>(hosts: &[&'host Host]) -> impl Iterator<Item = &'host Observation> {
+    hosts.iter().flat_map(|host| host.iter_observations()).filter(|it| !it.is_own)
 }
 
 /// Tries every pair of `statements`, except those that both name committed blocks.
@@ -185,14 +280,19 @@ fn find_conflict_kinds(
         header.is_some_and(|header| (header.view, header.height) == (block.view, block.height))
     };
     let mut uncommitted = statements.to_vec();
-    uncommitted.retain(|signed| !find_signed_block(signed).is_some_and(is_committed));
+    uncommitted.retain(|signed| !signed.statement.find_block().is_some_and(is_committed));
     let mut kinds = BTreeSet::new();
     for second in statements {
-        let block = find_signed_block(second);
+        let block = second.statement.find_block();
         let header =
             block.and_then(|it| headers.get(&it.digest).filter(|header| header.compute_id() == it));
         let ancestors = std::iter::successors(header, |child| headers.get(&child.parent));
-        let ancestors = LazyCell::new(|| Vec::from_iter(ancestors.take(MAX_EVIDENCE_HEADERS)));
+        // Only the uncommitted linking headers have a limit.
+        let ancestors = ancestors.enumerate().map_while(|(index, header)| {
+            (index < MAX_EVIDENCE_HEADERS || committed.contains_key(&header.compute_digest()))
+                .then_some(header)
+        });
+        let ancestors = LazyCell::new(|| Vec::from_iter(ancestors));
         for first in if block.is_some_and(is_committed) { &uncommitted } else { statements } {
             let fork = match (first.statement, second.statement) {
                 (Statement::Proposal(lower), Statement::Proposal(higher)) => {

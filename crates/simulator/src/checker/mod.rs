@@ -15,7 +15,7 @@ use nuvale_consensus::{Envelope, Message, Output, Timestamp};
 use nuvale_enclave::Response;
 use nuvale_types::{
     BlockId, Committee, Digest, Epoch, EpochChain, EvidenceKind, Header, Height, NodeId, Statement,
-    VerifyError,
+    VerifyError, View,
 };
 
 use self::certificates::Votes;
@@ -68,6 +68,10 @@ pub enum Violation {
         "node {node_id} has no {kind:?} evidence on node {signer_id} in epoch {epoch}, whose statements honest nodes received"
     )]
     MissingEvidence { node_id: NodeId, signer_id: NodeId, epoch: Epoch, kind: EvidenceKind },
+    #[error(
+        "node {node_id} does not store the highest committed vote of node {signer_id} in view {view} of epoch {epoch}, which an honest node received"
+    )]
+    MissingVote { node_id: NodeId, signer_id: NodeId, epoch: Epoch, view: View },
     #[error(
         "C5: node {node_id} asked for a signature in epoch {epoch}, whose recovery proof it has"
     )]

@@ -44,6 +44,11 @@ impl StateLosses {
         self.lost_counters.get(&enclave_id) == Some(&CounterLoss::Resumed)
     }
 
+    /// Of the enclave's highest statement.
+    pub fn get_signed_epoch(&self, enclave_id: EnclaveId) -> Epoch {
+        self.highest_views.get(&enclave_id).map_or(Epoch(0), |views| views.statement.0)
+    }
+
     /// Takes the outputs of an honest node.
     pub fn check_output(&mut self, identity: &Identity, output: &Output) -> Result<(), Violation> {
         let enclave_id = identity.get_enclave_id();

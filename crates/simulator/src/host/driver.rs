@@ -9,7 +9,7 @@ use nuvale_consensus::{
 use nuvale_execution::LogRecord;
 use nuvale_stages::{Arrival, ConsensusHost, ConsensusStage};
 use nuvale_testkit::faults::FaultyReplica;
-use nuvale_types::{NodeId, SigningKey, VerifiedBatch};
+use nuvale_types::{Evidence, NodeId, SigningKey, VerifiedBatch};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Environment, Host, Job, START_TIME};
@@ -67,11 +67,16 @@ impl ConsensusHost for Turn<'_> {
 
     fn observe_input(&mut self, input: &Input) {
         tracing::trace!(?input);
-        let Input::Message { sender, envelope } = input else { return };
         let Host { process: Some(process), is_byzantine: false, enclave, identity, .. } = self.host
         else {
             return;
         };
+        if let Input::EnclaveResponse(_, response) = input
+            && !self.environment.is_timed()
+        {
+            process.observations.observe_response(identity.node_id(), response);
+        }
+        let Input::Message { sender, envelope } = input else { return };
         let epochs = process.state.epochs();
         // A timed run ends under load, before evidence must be complete.
         if !self.environment.is_timed() {
@@ -126,7 +131,9 @@ impl Host {
         }
         if let Some(process) = &mut self.process {
             process.is_serving = status.state != NodeState::CatchingUp;
-            let can_store = environment.checker.is_current(&process.state) && !is_disk_full;
+            let can_store = environment.checker.is_current(&process.state)
+                && !is_disk_full
+                && !self.is_byzantine;
             let stored = process.observations.take_stored(environment.now, can_store);
             self.disk.observations.extend(stored);
         }
@@ -212,6 +219,8 @@ impl Host {
             }
             Output::StoreEvidence(evidence) => {
                 environment.checker.check_evidence(&evidence)?;
+                let get_key = |it: &Evidence| (it.epoch, it.node_id, it.kind);
+                self.disk.evidence.retain(|stored| get_key(stored) != get_key(&evidence));
                 self.disk.evidence.push(evidence);
                 self.count_write(environment);
             }

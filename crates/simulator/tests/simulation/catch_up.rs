@@ -204,7 +204,8 @@ fn measure_lags_after_slow_link() -> Result<Vec<u64>, Violation> {
 #[test]
 fn a_node_whose_link_is_slower_than_the_appends_stores_what_it_receives() -> Result<(), Violation> {
     let lags = measure_lags_after_slow_link()?;
-    assert!(lags.last().is_some_and(|lag| *lag <= 3), "{lags:?}");
+    // The link stalls about every 3 s, so a single sample would depend on the phase.
+    assert!(4 * lags.iter().filter(|lag| **lag <= 3).count() >= 3 * lags.len(), "{lags:?}");
     // The lag is at most 3 entries for 0.5 s without interruption, and never exceeds 0.4 s of appends.
     assert!(lags.split(|lag| *lag > 3).any(|samples| samples.len() >= 125), "{lags:?}");
     assert!(lags.iter().all(|lag| *lag <= 100), "{lags:?}");

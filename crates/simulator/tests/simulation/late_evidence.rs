@@ -336,7 +336,7 @@ fn a_vote_against_a_logged_block_is_stored_at_once_with_the_signers_other_votes(
 }
 
 #[test]
-fn known_issue_a_first_vote_survives_a_crash_of_its_only_recipient() -> Result<(), Violation> {
+fn assumption_a_first_vote_survives_a_crash_of_its_only_recipient() -> Result<(), Violation> {
     let mut cluster = Cluster::start(VoteRouting::All)?;
     let block = cluster.commit_blocks(10)?;
     cluster.simulation.run_for(Duration::from_secs(2))?;
@@ -349,9 +349,8 @@ fn known_issue_a_first_vote_survives_a_crash_of_its_only_recipient() -> Result<(
     Ok(())
 }
 
-/// No node shares its sample of committed votes, also not before its removal, and backups omit it.
 #[test]
-fn known_issue_a_first_vote_outlives_the_store_of_its_only_recipient() -> Result<(), Violation> {
+fn a_first_vote_outlives_the_store_of_its_only_recipient() -> Result<(), Violation> {
     let mut cluster = Cluster::start(VoteRouting::All)?;
     let block = cluster.commit_blocks(10)?;
     cluster.send_statement(0, Statement::Vote(block), true);
@@ -359,7 +358,49 @@ fn known_issue_a_first_vote_outlives_the_store_of_its_only_recipient() -> Result
     cluster.simulation.stop_host(0);
     cluster.send_statement(1, build_invented_vote(block, 0), true);
     cluster.simulation.run_for(Duration::from_secs(5))?;
-    expect_failure(!cluster.list_evidence(1).is_empty());
+    assert_eq!(cluster.list_evidence(1), [(SIGNER_ID, EvidenceKind::ConflictingVotes)]);
+    Ok(())
+}
+
+#[test]
+fn the_invariant_fails_if_a_committed_vote_stays_with_its_only_recipient() -> Result<(), Violation>
+{
+    let mut cluster = Cluster::start(VoteRouting::Leader)?;
+    let block = cluster.commit_blocks(3)?;
+    cluster.simulation.set_packet_filter(|_, _, packet| {
+        !matches!(packet.find_message(), Some(Message::Statements(_)))
+    });
+    cluster.send_statement(0, Statement::Vote(block), true);
+    cluster.simulation.run_for(Duration::from_secs(3))?;
+    assert!(matches!(cluster.simulation.check_evidence(), Err(Violation::MissingVote { .. })));
+    cluster.simulation.run_liveness_phase()
+}
+
+/// The signer casts no vote in between, and its two votes go to different hosts.
+#[test]
+fn votes_that_are_2500_heights_apart_become_evidence_at_every_host() -> Result<(), Violation> {
+    for is_fork_first in [false, true] {
+        let mut cluster = Cluster::start(VoteRouting::Leader)?;
+        let lower = cluster.commit_blocks(10)?;
+        let mut higher = lower;
+        while higher.height.0 < lower.height.0 + 2500 {
+            higher = cluster.commit_blocks(100)?;
+        }
+        let mut votes = [Statement::Vote(higher), build_invented_vote(lower, 0)];
+        votes.rotate_left(usize::from(is_fork_first));
+        for (recipient, vote) in votes.into_iter().enumerate() {
+            assert_eq!(cluster.list_evidence(recipient), []);
+            cluster.send_statement(recipient, vote, true);
+            cluster.simulation.run_for(Duration::from_secs(4))?;
+        }
+        for host_index in HONEST_HOSTS {
+            let [evidence] = cluster.simulation.get_evidence(host_index) else {
+                panic!("{host_index}")
+            };
+            assert_eq!(evidence.get_distance(), higher.height.0 - lower.height.0);
+        }
+        cluster.simulation.run_liveness_phase()?;
+    }
     Ok(())
 }
 
@@ -377,7 +418,7 @@ fn known_issue_an_exhausted_quota_delays_no_evidence() -> Result<(), Violation> 
 }
 
 #[test]
-fn known_issue_a_first_vote_survives_a_restart_on_a_full_disk() -> Result<(), Violation> {
+fn assumption_a_first_vote_survives_a_restart_on_a_full_disk() -> Result<(), Violation> {
     let has_evidence = |restart_delay_s| {
         let mut cluster = Cluster::start(VoteRouting::All)?;
         let block = cluster.commit_blocks(10)?;

@@ -329,10 +329,9 @@ fn rejoin_records_gain_faulty_nodes_no_longer_or_frequent_stalls() -> Result<(),
     Ok(())
 }
 
-/// The log is current, but has no record of the votes that the node has requested.
-#[test]
-fn known_issue_a_node_with_an_old_counter_and_a_current_log_is_not_named() -> Result<(), Violation>
-{
+/// A node signs a vote that no honest node receives, crashes after `crash_delay`, and starts with an old
+/// counter while the quorum needs it.
+fn is_named_after_counter_rollback(crash_delay: Duration) -> Result<bool, Violation> {
     let scenario = Scenario { vote_routing: VoteRouting::Leader, ..Scenario::new(7, 0) };
     let (mut simulation, [leader, _, origin, restored, slow, ..]) = start_cluster(scenario)?;
     simulation.back_up_host(restored);
@@ -346,6 +345,7 @@ fn known_issue_a_node_with_an_old_counter_and_a_current_log_is_not_named() -> Re
     simulation.run_for(Duration::from_millis(20))?;
     let vote = withheld_votes.try_recv().expect("the host has voted");
     [leader, slow].into_iter().for_each(|host| simulation.stop_host(host));
+    simulation.run_for(crash_delay)?;
     simulation.roll_back_host(restored, StatePart::Counter);
     simulation.set_packet_filter(|_, _, _| true);
     simulation.submit_entries(1, origin, 1);
@@ -353,6 +353,17 @@ fn known_issue_a_node_with_an_old_counter_and_a_current_log_is_not_named() -> Re
     assert!(simulation.get_evidence(origin).is_empty());
     simulation.deliver_packet(restored, origin, vote);
     simulation.run_for(Duration::from_secs(3))?;
-    expect_failure(simulation.get_evidence(origin).is_empty());
+    Ok(!simulation.get_evidence(origin).is_empty())
+}
+
+#[test]
+fn a_node_with_an_old_counter_and_a_current_log_is_not_named() {
+    assert_eq!(is_named_after_counter_rollback(Duration::from_millis(1300)), Ok(false));
+}
+
+/// Only a second write per vote would show that the counter lacks this one.
+#[test]
+fn assumption_a_counter_rollback_directly_after_a_crash_names_no_node() -> Result<(), Violation> {
+    expect_failure(!is_named_after_counter_rollback(Duration::ZERO)?);
     Ok(())
 }

@@ -51,7 +51,7 @@ impl MessageSigner {
             }
             Message::ViewStart(signed) => self.sign_statement(signed),
             Message::Statements(page) => {
-                page.records.iter_mut().for_each(|record| self.sign_statement(&mut record.signed));
+                page.records.iter_mut().for_each(|it| self.sign_statement(&mut it.record.signed));
             }
             Message::PollReply { statements, .. } => {
                 statements.iter_mut().for_each(|signed| self.sign_statement(signed));

@@ -2,35 +2,36 @@
 //!
 //! The proposals or votes of one view lie on one chain exactly if each neighboring pair does, so a
 //! statement is compared only with its neighbors. A pair whose linking header is missing is compared
-//! again when that header arrives or commits.
+//! again when that header arrives or commits. Of a pair that is far apart, only the two ends of the
+//! committed headers are read.
 
 use std::ops::Range;
 
 use nuvale_types::limits::MAX_EVIDENCE_HEADERS;
 use nuvale_types::{
     BlockId, Digest, Epoch, Evidence, EvidenceKind, Header, Height, NodeId, SignedStatement,
-    Statement,
+    Statement, VerifiedEvidence,
 };
 
 use super::deferred::StepLimitReached;
 use super::map::{Key, Table};
 use super::{StatementStore, StoredStatement, get_header_key, get_kind_key, get_statement_key};
-use crate::evidence::record::{Slot, StatementKind, find_signed_block, get_kind, get_slot};
+use crate::evidence::record::{Slot, StatementKind, StatementRecord, get_kind, get_slot};
 
 /// The value of `Table::AwaitedHeaders`: the header's height, and the higher statement of the pair.
 type AwaitedHeader = (Height, SignedStatement);
 
 /// How two blocks of one view are related.
 enum Link {
-    /// They lie on one chain, or are too far apart for evidence.
+    /// They lie on one chain, or too many of the linking headers are uncommitted.
     NoConflict,
-    /// The higher block's chain, which does not contain the lower block.
-    Fork(Vec<Header>),
+    /// The linking headers, down to the lower block's height or to a committed block.
+    Headers(Vec<Header>),
     MissingHeader(Height, Digest),
 }
 
-fn get_evidence_key(epoch: Epoch, signer_id: NodeId, kind: EvidenceKind) -> Key {
-    Key::new(Table::Evidence, &[epoch.0, signer_id.0.into(), kind as u64])
+fn get_evidence_key(table: Table, epoch: Epoch, signer_id: NodeId, kind: EvidenceKind) -> Key {
+    Key::new(table, &[epoch.0, signer_id.0.into(), kind as u64])
 }
 
 /// The prefix of the keys of all statements with the signer, kind and view of `signed`.
@@ -115,7 +116,7 @@ impl StatementStore<'_> {
     /// Whether the statement names a known header with another view than its own. It is then the
     /// higher statement of no evidence, so it does not count as a neighbor.
     fn is_view_misstated(&mut self, epoch: Epoch, stored: StoredStatement) -> bool {
-        let block = find_signed_block(&stored.signed.statement).filter(|_| !stored.is_committed);
+        let block = stored.signed.statement.find_block().filter(|_| !stored.is_committed);
         block.is_some_and(|BlockId { view, height, digest }| {
             self.find_header(epoch, height, digest).is_some_and(|header| header.view != view)
         })
@@ -131,7 +132,7 @@ impl StatementStore<'_> {
     ) -> Result<(), StepLimitReached> {
         self.count_step()?;
         let (first, second) = (lower.signed, higher.signed);
-        let blocks = find_signed_block(&first.statement).zip(find_signed_block(&second.statement));
+        let blocks = first.statement.find_block().zip(second.statement.find_block());
         let Some((lower_block, higher_block)) = blocks else {
             self.keep_conflict(epoch, first, second, Vec::new());
             return Ok(());
@@ -139,8 +140,29 @@ impl StatementStore<'_> {
         if lower.is_committed && higher.is_committed || self.is_fork_proven(epoch, &first) {
             return Ok(());
         }
-        match self.link_blocks(epoch, lower_block, higher_block, ancestors)? {
-            Link::Fork(headers) => self.keep_conflict(epoch, first, second, headers),
+        let is_distant = higher_block.height.0 - lower_block.height.0 > MAX_EVIDENCE_HEADERS as u64;
+        let kind = first.statement.get_conflict_kind();
+        if is_distant && self.has_evidence(Table::DistantEvidence, epoch, first.node_id, kind) {
+            return Ok(());
+        }
+        // It is the neighbor of each later committed statement too, when its header may be archived.
+        if are_stored
+            && higher.is_committed
+            && self.is_committed(&StatementRecord { epoch, signed: first, headers: Vec::new() })
+        {
+            let committed = StoredStatement { is_committed: true, ..lower };
+            self.tables.insert_value(&get_statement_key(epoch, &first), &committed);
+            return Ok(());
+        }
+        match self.link_blocks(epoch, lower_block, higher_block, is_distant, ancestors)? {
+            Link::Headers(headers) if is_distant => {
+                let evidence =
+                    Evidence { node_id: first.node_id, kind, epoch, first, second, headers };
+                if self.check_distant_evidence(evidence).is_none() && are_stored {
+                    self.queue_comparison(epoch, first);
+                }
+            }
+            Link::Headers(headers) => self.keep_conflict(epoch, first, second, headers),
             Link::MissingHeader(height, digest) if are_stored => {
                 let key = get_header_key(Table::AwaitedHeaders, epoch, height, digest)
                     .with_bytes(&get_statement_key(epoch, &second).0);
@@ -165,32 +187,51 @@ impl StatementStore<'_> {
         epoch: Epoch,
         lower: BlockId,
         higher: BlockId,
+        is_distant: bool,
         ancestors: &mut Vec<Header>,
     ) -> Result<Link, StepLimitReached> {
-        if higher.height.0 - lower.height.0 > MAX_EVIDENCE_HEADERS as u64 {
-            return Ok(Link::NoConflict);
-        }
         loop {
             let height = Height(higher.height.0 - ancestors.len() as u64);
             let digest = ancestors.last().map_or(higher.digest, |child| child.parent);
             if height == lower.height {
                 return Ok(match digest == lower.digest {
                     true => Link::NoConflict,
-                    false => Link::Fork(ancestors.iter().rev().copied().collect()),
+                    false => Link::Headers(ancestors.iter().rev().copied().collect()),
                 });
             }
             self.count_step()?;
             let Some(header) = self.find_header(epoch, height, digest) else {
                 return Ok(Link::MissingHeader(height, digest));
             };
+            let is_committed = self.find_committed_header(epoch, height) == Some(header);
+            if is_committed && is_distant {
+                return Ok(Link::Headers(ancestors.iter().rev().copied().collect()));
+            }
             // Two committed blocks need none of the headers between them read.
-            let are_committed = self.find_committed_header(epoch, height) == Some(header)
-                && self.is_committed_digest(epoch, lower);
-            if are_committed || ancestors.is_empty() && header.view != higher.view {
+            if is_committed && self.is_committed_digest(epoch, lower)
+                || ancestors.is_empty() && header.view != higher.view
+                || ancestors.len() == MAX_EVIDENCE_HEADERS
+            {
                 return Ok(Link::NoConflict);
             }
             ancestors.push(header);
         }
+    }
+
+    /// Keeps `evidence` if the log confirms it. Returns `None` if the lowest linking header is unreadable.
+    fn check_distant_evidence(&mut self, evidence: Evidence) -> Option<()> {
+        let (epoch, lower) = (evidence.epoch, evidence.first.statement.find_block()?);
+        let omitted_count = evidence.get_distance() - evidence.headers.len() as u64;
+        let lowest = self.find_committed_header(epoch, lower.height.next())?;
+        let highest = self.find_committed_header(epoch, Height(lower.height.0 + omitted_count))?;
+        if lowest.parent != lower.digest
+            && let Ok(committee) = self.epochs.get_committee(epoch)
+            && let Ok(verifier) = evidence.start_verification(committee)
+            && let Ok(verified) = verifier.finish_with_log(&lowest, &highest)
+        {
+            self.store_evidence(Table::DistantEvidence, verified);
+        }
+        Some(())
     }
 
     fn find_header(&mut self, epoch: Epoch, height: Height, digest: Digest) -> Option<Header> {
@@ -307,22 +348,23 @@ impl StatementStore<'_> {
         }
     }
 
-    /// Whether evidence shows that the signer has signed two conflicting statements of this kind.
+    /// Whether evidence shows that the signer has signed two conflicting statements of this kind. Evidence
+    /// with omitted headers does not count, so that the search for a shorter proof continues.
     pub(super) fn is_fork_proven(&self, epoch: Epoch, signed: &SignedStatement) -> bool {
-        let kind = match get_kind(&signed.statement) {
-            StatementKind::Proposal => EvidenceKind::ConflictingProposals,
-            StatementKind::Vote => EvidenceKind::ConflictingVotes,
-            StatementKind::Report => EvidenceKind::ConflictingReports,
-            StatementKind::ViewStart => EvidenceKind::ConflictingViewStarts,
-        };
-        self.is_proven(epoch, signed.node_id, kind)
+        let kind = signed.statement.get_conflict_kind();
+        self.has_evidence(Table::Evidence, epoch, signed.node_id, kind)
     }
 
-    fn is_proven(&self, epoch: Epoch, signer_id: NodeId, kind: EvidenceKind) -> bool {
-        self.tables.0.get_value(&get_evidence_key(epoch, signer_id, kind).0).is_some()
+    fn has_evidence(
+        &self,
+        table: Table,
+        epoch: Epoch,
+        signer_id: NodeId,
+        kind: EvidenceKind,
+    ) -> bool {
+        self.tables.0.get_value(&get_evidence_key(table, epoch, signer_id, kind).0).is_some()
     }
 
-    /// The evidence is stored with the statements, so that no crash separates the two.
     fn keep_conflict(
         &mut self,
         epoch: Epoch,
@@ -331,13 +373,18 @@ impl StatementStore<'_> {
         headers: Vec<Header>,
     ) {
         if let Some(evidence) = Evidence::from_statements(epoch, first, second, headers)
-            && !self.is_proven(epoch, evidence.node_id, evidence.kind)
+            && !self.has_evidence(Table::Evidence, epoch, evidence.node_id, evidence.kind)
             && let Ok(verified) =
                 self.epochs.get_committee(epoch).and_then(|committee| evidence.verify(committee))
         {
-            let key = get_evidence_key(epoch, verified.node_id, verified.kind);
-            self.tables.insert_value(&key, &*verified);
-            self.response.evidence.push(verified);
+            self.store_evidence(Table::Evidence, verified);
         }
+    }
+
+    /// The evidence is stored with the statements, so that no crash separates the two.
+    fn store_evidence(&mut self, table: Table, evidence: VerifiedEvidence) {
+        let key = get_evidence_key(table, evidence.epoch, evidence.node_id, evidence.kind);
+        self.tables.insert_value(&key, &*evidence);
+        self.response.evidence.push(evidence);
     }
 }

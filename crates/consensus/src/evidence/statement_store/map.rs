@@ -71,22 +71,32 @@ pub(super) enum Table {
     AwaitedHeaders = 4,
     /// Epoch: the committed height up to which `AwaitedHeaders` was searched.
     SearchedHeights = 5,
-    /// The record count: the `ShareCursor` of that count, and the last record that it covers.
+    /// The record count: the `ShareCursor` of that count, and the last record that it covers, unless a
+    /// higher committed statement has replaced that record.
     SharedRecords = 6,
     /// Peer: the `ShareCursor` up to which its shared list is stored here.
     PeerCursors = 7,
     /// Epoch, signer: the weight that counts against its quota.
     QuotaUsage = 8,
-    /// Epoch, signer, kind: the evidence that was found here.
+    /// Epoch, signer, kind: the evidence that was found here, without omitted headers.
     Evidence = 9,
-    /// Signer, epoch, kind, height: the epoch and a statement for which the log is not searched yet.
+    /// Signer, epoch, kind, height: the epoch and a statement for which the log is not searched yet. The
+    /// key ends with the view if the statement must then be compared again.
     PendingSearches = 10,
     /// Signer: the key of its last search that could not read a block.
     FailedSearches = 11,
     /// Signer, the key of a statement that is not compared with its neighbors yet: its epoch and itself.
     DeferredComparisons = 12,
-    /// Nothing: the committed epoch and height of the last request, and its `NodeTimes` (B6).
-    HighestTimes = 13,
+    // Version 0.7.0 wrote one row to table 13, which nothing reads.
+    /// Epoch, signer, kind, view: the highest committed statement, and its count in `SharedRecords` unless
+    /// that record is permanent.
+    HighestCommitted = 14,
+    /// Like `Evidence`, with omitted headers.
+    DistantEvidence = 15,
+    /// Epoch, view: the lowest and the highest height at which a statement has named a committed block.
+    ViewHeights = 16,
+    /// Signer, kind: the epoch and the highest statement that this node's enclave has released (R2).
+    OwnStatements = 17,
 }
 
 /// Numbers are big-endian, so that keys sort as their parts do.

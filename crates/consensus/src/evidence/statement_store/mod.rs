@@ -1,8 +1,9 @@
 //! The durable memory of the witness. It blocks on storage, so the driver runs it on its own thread.
 //!
-//! Of a signer's committed statements it keeps a sample. Every other statement it keeps, and shares
-//! with all peers.
+//! It keeps every statement and shares it with all peers, except that a committed statement replaces the
+//! lower ones of its signer, kind and view.
 
+mod committed;
 mod compare;
 mod deferred;
 mod map;
@@ -19,18 +20,16 @@ use nuvale_types::{
     Digest, Epoch, EpochChain, Evidence, Header, Height, NodeId, SignedStatement, VerifiedEvidence,
 };
 
-use self::compare::get_view_key;
 pub use self::map::{CommittedBlocks, KeyValue, MemoryStore, OrderedMap};
 use self::map::{Key, Table, Tables};
 use self::quota::QuotaExceeded;
+use super::received::{ReceivedStatement, select_highest};
 use super::record::{
-    MAX_RECORD_HEADERS, StatementKind, StatementRecord, find_signed_block, get_kind, get_slot,
-    is_committed_statement, is_valid,
+    MAX_RECORD_HEADERS, StatementKind, StatementRecord, get_kind, get_slot, is_committed_statement,
+    is_valid,
 };
-use super::sample::{ReceivedStatement, SAMPLE_WINDOW, select_samples};
 use super::sharing::{Progress, ShareCursor, StatementPage};
 use crate::Message;
-use crate::clock::NodeTimes;
 
 #[derive(Clone, Debug)]
 pub struct StoreRequest {
@@ -42,10 +41,12 @@ pub struct StoreRequest {
     pub(super) pages: BTreeMap<NodeId, StatementPage>,
     /// The peers that may be sent a page, each with its cursor if that is known.
     pub(super) ready_peers: Vec<(NodeId, Option<ShareCursor>)>,
+    /// How many of them get a page although they lack only committed statements.
+    pub(super) round_peer_count: usize,
     /// The `shared_end` of the previous response.
     pub(super) shared_end: ShareCursor,
-    /// B6: a restart must not forget a wrong clock.
-    pub(super) highest_times_ms: NodeTimes,
+    /// R2: what this node's enclave has signed since the previous request.
+    pub(super) own_statements: Vec<(Epoch, SignedStatement)>,
 }
 
 #[derive(Clone, Debug)]
@@ -58,22 +59,12 @@ pub struct StoreResponse {
     pub(super) is_store_reset: bool,
     /// After this time the store needs another request, although no statement arrives.
     pub(super) search_delay: Option<Duration>,
-    /// Only at a start: the committed epoch and height of the last request, and its times.
-    highest_times_ms: Option<((Epoch, Height), NodeTimes)>,
-}
-
-impl StoreResponse {
-    /// B6: the stored times, unless a commit up to `tip` may have ended them.
-    pub(crate) fn find_highest_times(&self, tip: (Epoch, Height)) -> Option<&NodeTimes> {
-        let (stored_tip, times_ms) = self.highest_times_ms.as_ref()?;
-        (*stored_tip >= tip).then_some(times_ms)
-    }
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 struct StoredStatement {
     signed: SignedStatement,
-    /// Whether it was stored as a committed statement.
+    /// Whether it is known to be a committed statement.
     is_committed: bool,
 }
 
@@ -98,11 +89,16 @@ struct StatementStore<'request> {
 pub fn load_statement_store(store: &mut dyn OrderedMap, epochs: &EpochChain) -> StoreResponse {
     let (tables, committee) = (Tables(store), epochs.current());
     let mut response = build_empty_response(&tables);
-    response.highest_times_ms = tables.get_value(&Key::new(Table::HighestTimes, &[]));
-    for (_, evidence) in tables.iter_range::<Evidence>(Key::new(Table::Evidence, &[]).get_range()) {
-        let committee = epochs.get_committee(evidence.epoch);
-        response.evidence.extend(committee.and_then(|committee| evidence.verify(committee)));
+    for table in [Table::Evidence, Table::DistantEvidence] {
+        for (_, evidence) in tables.iter_range::<Evidence>(Key::new(table, &[]).get_range()) {
+            let committee = epochs.get_committee(evidence.epoch);
+            let verifier = committee.and_then(|committee| evidence.start_verification(committee));
+            response.evidence.extend(verifier.and_then(|it| it.finish_stored()));
+        }
     }
+    // These may be of an epoch that an old log has not reached.
+    let own_statements = tables.iter_range(Key::new(Table::OwnStatements, &[]).get_range());
+    response.verified_statements.extend(own_statements.map(|(_, it): (_, (Epoch, _))| it));
     for node in &committee.configuration().nodes {
         for kind in StatementKind::ALL {
             let keys =
@@ -129,12 +125,12 @@ pub fn handle_store_request(
         pages,
         ready_peers,
         shared_end,
-        highest_times_ms,
+        round_peer_count,
+        own_statements,
     } = request;
     let mut tables = Tables(store);
-    if !highest_times_ms.is_empty() {
-        let tip = (progress.epoch, progress.committed_height);
-        tables.insert_value(&Key::new(Table::HighestTimes, &[]), &(tip, highest_times_ms));
+    for (epoch, signed) in own_statements {
+        store_own_statement(&mut tables, epoch, signed);
     }
     let mut store = StatementStore {
         response: build_empty_response(&tables),
@@ -155,8 +151,18 @@ pub fn handle_store_request(
     store.run_pending_searches();
     store.link_newly_committed_headers();
     store.run_deferred_comparisons();
-    store.send_pages(&ready_peers);
+    store.send_pages(&ready_peers, round_peer_count);
     store.response
+}
+
+/// R2: the next start compares the counter with it.
+fn store_own_statement(tables: &mut Tables, epoch: Epoch, signed: SignedStatement) {
+    let kind = get_kind(&signed.statement);
+    let key = Key::new(Table::OwnStatements, &[signed.node_id.0.into(), kind as u64]);
+    let get_rank = |(epoch, signed): (Epoch, SignedStatement)| (epoch, get_slot(&signed.statement));
+    if tables.get_value(&key).map(get_rank) < Some(get_rank((epoch, signed))) {
+        tables.insert_value(&key, &(epoch, signed));
+    }
 }
 
 fn build_empty_response(tables: &Tables) -> StoreResponse {
@@ -166,7 +172,6 @@ fn build_empty_response(tables: &Tables) -> StoreResponse {
         messages: Vec::new(),
         shared_end: pages::find_shared_end(tables),
         is_store_reset: false,
-        highest_times_ms: None,
         search_delay: (search::has_pending_searches(tables)
             || deferred::has_deferred_comparisons(tables))
         .then_some(Duration::ZERO),
@@ -180,7 +185,8 @@ fn get_kind_key(table: Table, epoch: Epoch, signer_id: NodeId, kind: StatementKi
 /// The key does not depend on the signature, of which a broken enclave can make many.
 fn get_statement_key(epoch: Epoch, signed: &SignedStatement) -> Key {
     let statement = &signed.statement;
-    let digest = find_signed_block(statement)
+    let digest = statement
+        .find_block()
         .map_or_else(|| Digest::hash_parts(&[&encode(statement)]), |block| block.digest);
     let (view, height) = get_slot(statement);
     get_kind_key(Table::Statements, epoch, signed.node_id, get_kind(statement))
@@ -196,26 +202,21 @@ impl StatementStore<'_> {
     fn insert_statements(&mut self, mut statements: Vec<ReceivedStatement>) {
         for received in &mut statements {
             received.is_committed = received.is_committed || self.is_committed(&received.record);
-            if !received.is_committed {
-                // Unlike the record of a page, this one will not be sent again.
-                let _ = self.insert_uncommitted(received.record.clone(), received.is_verified);
-            }
         }
-        let committed = statements.iter().filter(|received| received.is_committed);
-        let is_valid = |epoch, signed: &_| is_valid(self.epochs, epoch, signed);
-        for (epoch, signed) in select_samples(committed, is_valid) {
+        let (committed, uncommitted): (Vec<_>, _) =
+            statements.into_iter().partition(|received| received.is_committed);
+        self.record_view_heights(&committed);
+        // The committed ones come first, because a statement beyond its quota is compared only once.
+        let is_valid = |epoch, signed: &_| {
+            self.is_superseded(epoch, signed) || is_valid(self.epochs, epoch, signed)
+        };
+        for (epoch, signed) in select_highest(committed.iter(), is_valid) {
             self.insert_committed(epoch, signed);
         }
-    }
-
-    fn insert_record(&mut self, record: StatementRecord) -> Result<(), QuotaExceeded> {
-        if !self.is_committed(&record) {
-            return self.insert_uncommitted(record, false);
+        for ReceivedStatement { record, is_verified, .. } in uncommitted {
+            // Unlike the record of a page, this one will not be sent again.
+            let _ = self.insert_uncommitted(record, is_verified, true);
         }
-        if is_valid(self.epochs, record.epoch, &record.signed) {
-            self.insert_committed(record.epoch, record.signed);
-        }
-        Ok(())
     }
 
     fn find_committed_header(&mut self, epoch: Epoch, height: Height) -> Option<Header> {
@@ -229,47 +230,13 @@ impl StatementStore<'_> {
         })
     }
 
-    /// Compares and stores a valid committed statement, and removes those that are then redundant.
-    fn insert_committed(&mut self, epoch: Epoch, signed: SignedStatement) {
-        if self.find_statement(&get_statement_key(epoch, &signed)).is_some() {
-            return;
-        }
-        let stored = StoredStatement { signed, is_committed: true };
-        self.store_statement(epoch, stored);
-        let [lower, higher] = self.find_neighbors(epoch, &signed);
-        for candidate in [Some(stored), lower, higher].into_iter().flatten() {
-            if self.is_redundant(epoch, candidate) {
-                self.tables.remove_value(&get_statement_key(epoch, &candidate.signed));
-            }
-        }
-    }
-
-    /// The next lower and next higher statement of the same signer, kind and view.
-    fn find_neighbors(
-        &self,
-        epoch: Epoch,
-        signed: &SignedStatement,
-    ) -> [Option<StoredStatement>; 2] {
-        let (view_key, key) = (get_view_key(epoch, signed), get_statement_key(epoch, signed));
-        let higher = self.tables.find_first(key.get_end()..view_key.get_end());
-        [self.tables.find_last(view_key..key), higher].map(|found| Some(found?.1))
-    }
-
-    fn is_redundant(&self, epoch: Epoch, stored: StoredStatement) -> bool {
-        let [Some(lower), Some(higher)] = self.find_neighbors(epoch, &stored.signed) else {
-            return false;
-        };
-        let get_height = |stored: StoredStatement| get_slot(&stored.signed.statement).1.0;
-        [lower, stored, higher].iter().all(|stored| stored.is_committed)
-            && get_height(higher) - get_height(lower) <= SAMPLE_WINDOW
-    }
-
     /// Compares, stores and shares the statement and its headers, unless both are known or it is
     /// invalid. After an error it is only compared.
     fn insert_uncommitted(
         &mut self,
         mut record: StatementRecord,
         is_logged: bool,
+        needs_search: bool,
     ) -> Result<(), QuotaExceeded> {
         let epoch = record.epoch;
         let has_quota = is_logged || self.has_quota(&record);
@@ -288,7 +255,9 @@ impl StatementStore<'_> {
             None => return Ok(()),
         }
         let stored = StoredStatement { signed: record.signed, is_committed: false };
-        self.queue_search(epoch, record.signed);
+        if needs_search {
+            self.queue_search(epoch, record.signed);
+        }
         if !has_quota && !self.has_reserved_slot(&record) {
             self.compare_statement(epoch, stored, false);
             return Err(QuotaExceeded);
@@ -300,7 +269,7 @@ impl StatementStore<'_> {
         if known.is_none() {
             self.store_statement(epoch, stored);
         }
-        self.share_record(record);
+        self.share_record(record, true);
         Ok(())
     }
 
@@ -324,7 +293,7 @@ impl StatementStore<'_> {
             self.find_stored_header(*epoch, header.height, header.compute_digest()).is_none()
         };
         (1..=MAX_RECORD_HEADERS).contains(&headers.len())
-            && headers.last().map(Header::compute_id) == find_signed_block(&signed.statement)
+            && headers.last().map(Header::compute_id) == signed.statement.find_block()
             && headers.iter().any(is_missing)
             && Header::is_chain(headers)
     }

@@ -1,34 +1,43 @@
-//! The shared list: every uncommitted statement in the store, in the order of its arrival.
+//! The shared list: the statements in the store, in the order of their arrival. An uncommitted one is
+//! permanent, and is sent to all peers at once. A committed one is replaced, and is sent in rounds.
 //!
 //! A node also shares what peers shared with it, because a faulty peer may have told no other node.
 
 use nuvale_types::NodeId;
 
-use super::StatementStore;
 use super::map::{Key, Table, Tables};
+use super::quota::QuotaExceeded;
+use super::{StatementStore, get_statement_key};
 use crate::Message;
-use crate::evidence::record::StatementRecord;
-use crate::evidence::sharing::{MAX_PAGE_WEIGHT, ShareCursor, StatementPage};
+use crate::evidence::record::{StatementRecord, find_deciding_height, is_valid};
+use crate::evidence::sharing::{
+    MAX_PAGE_WEIGHT, ShareCursor, SharedRecord, StatementPage, is_page_urgent,
+};
 
 /// Bounds what a node sends for sharing to 12 MB/s, however many peers it has.
 const MAX_PAGES_PER_REQUEST: usize = 16;
 
 pub(super) fn find_shared_end(tables: &Tables) -> ShareCursor {
-    let last = tables.find_last::<SharedRecord>(Key::new(Table::SharedRecords, &[]).get_range());
+    let last = tables.find_last::<ListEntry>(Key::new(Table::SharedRecords, &[]).get_range());
     last.map_or(ShareCursor::START, |(_, (cursor, _))| cursor)
 }
 
-type SharedRecord = (ShareCursor, StatementRecord);
+/// The value of `Table::SharedRecords`.
+type ListEntry = (ShareCursor, StatementRecord);
 
-fn get_shared_key(cursor: ShareCursor) -> Key {
-    Key::new(Table::SharedRecords, &[cursor.record_count])
+fn get_shared_key(record_count: u64) -> Key {
+    Key::new(Table::SharedRecords, &[record_count])
 }
 
 impl StatementStore<'_> {
-    pub(super) fn share_record(&mut self, record: StatementRecord) {
-        let end = self.response.shared_end.advance_past(&record);
-        self.tables.insert_value(&get_shared_key(end), &(end, record));
+    pub(super) fn share_record(&mut self, record: StatementRecord, is_permanent: bool) {
+        let end = self.response.shared_end.advance_past(&record, is_permanent);
+        self.tables.insert_value(&get_shared_key(end.record_count), &(end, record));
         self.response.shared_end = end;
+    }
+
+    pub(super) fn remove_shared_record(&mut self, record_count: u64) {
+        self.tables.remove_value(&get_shared_key(record_count));
     }
 
     /// Stores every record that it can, because a faulty peer sends none again. The cursor in the answer
@@ -39,10 +48,10 @@ impl StatementStore<'_> {
         let is_behind = self.progress.is_behind(page.sender_progress);
         let mut is_contiguous = [stored, ShareCursor::START].contains(&page.start);
         let mut cursor = if is_contiguous { page.start } else { stored };
-        for record in page.records {
-            let next_cursor = cursor.advance_past(&record);
-            is_contiguous &= record.epoch <= self.progress.epoch
-                && (self.insert_record(record).is_ok() || !is_behind);
+        for shared in page.records {
+            let next_cursor = shared.cursor;
+            is_contiguous &=
+                !self.is_ahead(&shared) && (self.insert_shared(shared).is_ok() || !is_behind);
             if is_contiguous {
                 cursor = next_cursor;
             }
@@ -53,10 +62,41 @@ impl StatementStore<'_> {
         self.response.messages.push((peer, Message::HaveStatements(cursor)));
     }
 
-    pub(super) fn send_pages(&mut self, ready_peers: &[(NodeId, Option<ShareCursor>)]) {
+    /// A node that took a committed statement before its own commit would keep it forever.
+    fn is_ahead(&self, SharedRecord { record, is_committed, .. }: &SharedRecord) -> bool {
+        let height = find_deciding_height(&record.signed.statement).filter(|_| *is_committed);
+        (record.epoch, height) > (self.progress.epoch, Some(self.progress.committed_height))
+    }
+
+    fn insert_shared(&mut self, shared: SharedRecord) -> Result<(), QuotaExceeded> {
+        let StatementRecord { epoch, signed, .. } = shared.record;
+        if shared.is_committed && self.is_superseded(epoch, &signed) {
+            return Ok(());
+        }
+        if !self.is_committed(&shared.record) {
+            // A node without the history would otherwise search it for every signer and view.
+            let needs_search = !shared.is_committed
+                || find_deciding_height(&signed.statement)
+                    .is_some_and(|height| self.find_committed_header(epoch, height).is_some());
+            return self.insert_uncommitted(shared.record, false, needs_search);
+        }
+        if is_valid(self.epochs, epoch, &signed) {
+            self.insert_committed(epoch, signed);
+        }
+        Ok(())
+    }
+
+    pub(super) fn send_pages(
+        &mut self,
+        ready_peers: &[(NodeId, Option<ShareCursor>)],
+        round_peer_count: usize,
+    ) {
         let end = self.response.shared_end;
         let lagging_peers = ready_peers.iter().filter(|(_, cursor)| *cursor != Some(end));
-        for &(peer, cursor) in lagging_peers.take(MAX_PAGES_PER_REQUEST) {
+        let (urgent, others): (Vec<_>, _) =
+            lagging_peers.partition(|(_, cursor)| is_page_urgent(*cursor, end));
+        let peers = urgent.into_iter().chain(others.into_iter().take(round_peer_count));
+        for &(peer, cursor) in peers.take(MAX_PAGES_PER_REQUEST) {
             let empty_page =
                 StatementPage { start: end, records: Vec::new(), sender_progress: self.progress };
             let page = cursor.map_or(empty_page, |cursor| self.build_page(cursor));
@@ -66,14 +106,22 @@ impl StatementStore<'_> {
 
     /// Starts over if `cursor` is of a list that this node has lost.
     fn build_page(&self, cursor: ShareCursor) -> StatementPage {
-        let last_covered = self.tables.get_value::<SharedRecord>(&get_shared_key(cursor));
-        let is_prefix = last_covered.is_some_and(|(stored, _)| stored == cursor);
+        let keys = Key::new(Table::SharedRecords, &[]).get_range();
+        let covered_keys = keys.start..get_shared_key(cursor.record_count).get_end();
+        let last_covered = self.tables.find_last::<ListEntry>(covered_keys);
+        let is_prefix = cursor.record_count <= self.response.shared_end.record_count
+            && last_covered.is_some_and(|(_, (stored, _))| stored.digest == cursor.digest);
         let start = if is_prefix { cursor } else { ShareCursor::START };
-        let keys = get_shared_key(start).get_end()..Key::new(Table::SharedRecords, &[]).get_end();
+        let build_record = |(_, (cursor, record)): (Key, ListEntry)| {
+            let stored = self.find_statement(&get_statement_key(record.epoch, &record.signed));
+            // Only a list's first record outlives its statement, which is then a committed one.
+            SharedRecord { cursor, record, is_committed: stored.is_none_or(|it| it.is_committed) }
+        };
         let mut weight = 0;
-        let records = self.tables.iter_range::<SharedRecord>(keys).map(|(_, (_, record))| record);
-        let records = records.take_while(|record| {
-            weight += record.get_weight();
+        let entries =
+            self.tables.iter_range(get_shared_key(start.record_count).get_end()..keys.end);
+        let records = entries.map(build_record).take_while(|shared| {
+            weight += shared.record.get_weight();
             weight <= MAX_PAGE_WEIGHT
         });
         StatementPage { start, records: records.collect(), sender_progress: self.progress }

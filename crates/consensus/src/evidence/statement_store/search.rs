@@ -1,4 +1,5 @@
-//! Searches the log for the statements that the store lacks because it is younger than the log.
+//! Searches the log for a statement that is close to a fork. It gives a shorter proof than the highest committed
+//! statement does, and the store may be younger than the log.
 //!
 //! A search stays pending until it has read all its blocks, so it outlasts restarts, an archive's
 //! outage and the transfer of the history.
@@ -10,10 +11,10 @@ use std::time::Duration;
 use nuvale_types::limits::{MAX_EVIDENCE_HEADERS, PIPELINE_WINDOW};
 use nuvale_types::{Block, Epoch, Height, NodeId, SignedStatement};
 
-use super::StatementStore;
 use super::map::{Key, Table, Tables};
-use crate::evidence::record::{Extractor, StatementRecord, find_signed_block, get_kind, get_slot};
-use crate::evidence::sample::ReceivedStatement;
+use super::{StatementStore, StoredStatement, get_statement_key};
+use crate::evidence::received::ReceivedStatement;
+use crate::evidence::record::{Extractor, StatementRecord, get_kind, get_slot, is_valid};
 
 /// A request runs a signer's searches for this many adjacent heights, which read mostly the same blocks.
 const MAX_SEARCH_DISTANCE: u64 = PIPELINE_WINDOW / 2;
@@ -52,7 +53,7 @@ impl StatementStore<'_> {
     /// If `signed` contradicts a committed block of its view, the blocks that follow may have a
     /// statement that conflicts with it. An unreadable block may be of that view.
     pub(super) fn queue_search(&mut self, epoch: Epoch, signed: SignedStatement) {
-        if let Some(block) = find_signed_block(&signed.statement)
+        if let Some(block) = signed.statement.find_block()
             && (Height(1)..=self.get_committed_height(epoch)).contains(&block.height)
             && self
                 .find_committed_header(epoch, block.height)
@@ -62,6 +63,13 @@ impl StatementStore<'_> {
             self.tables
                 .insert_value(&get_search_key(epoch, &signed, block.height), &(epoch, signed));
         }
+    }
+
+    /// Compares the stored statement `signed` again once the blocks at its height are readable.
+    pub(super) fn queue_comparison(&mut self, epoch: Epoch, signed: SignedStatement) {
+        let (view, height) = get_slot(&signed.statement);
+        let key = get_search_key(epoch, &signed, height).with_numbers(&[view.0]);
+        self.tables.insert_value(&key, &(epoch, signed));
     }
 
     pub(super) fn run_pending_searches(&mut self) {
@@ -94,23 +102,27 @@ impl StatementStore<'_> {
                 || self.search_log(epoch, &signed, &mut blocks).is_ok()
             {
                 self.tables.remove_value(&key);
-                has_progress = true;
-            } else {
-                self.tables.insert_value(&cursor_key, &key.0);
+                if let Some(stored) = self.find_statement(&get_statement_key(epoch, &signed)) {
+                    self.compare_statement(epoch, stored, true);
+                }
+            }
+            match self.tables.0.get_value(&key.0) {
+                Some(_) => self.tables.insert_value(&cursor_key, &key.0),
+                None => has_progress = true,
             }
         }
         has_progress
     }
 
-    /// Samples the signer's statements from the blocks that follow the height of `signed`, up to its
-    /// next one that headers can link. The search stands for every view, so it ignores that of `signed`.
+    /// Stores the signer's statements from the blocks that follow the height of `signed`, up to its
+    /// next one that one message can link. The search stands for every view, so it ignores that of `signed`.
     fn search_log(
         &mut self,
         epoch: Epoch,
         signed: &SignedStatement,
         blocks: &mut BlockCache,
     ) -> Result<(), UnreadableBlock> {
-        let ((_, first_height), mut found) = (get_slot(&signed.statement), Vec::new());
+        let (first_height, mut found) = (get_slot(&signed.statement).1.max(Height(1)), Vec::new());
         let view = self.find_committed_header(epoch, first_height).ok_or(UnreadableBlock)?.view;
         let window_end = first_height.0 + PIPELINE_WINDOW;
         let last_height =
@@ -140,6 +152,15 @@ impl StatementStore<'_> {
                 }
             };
             Extractor { epoch, committee, accept_record }.extract_from_block(logged);
+        }
+        let successors = found.iter().filter(|received| is_successor(received));
+        let nearest =
+            successors.map(|it| it.record.signed).min_by_key(|it| get_slot(&it.statement));
+        if let Some(nearest) = nearest
+            && self.find_statement(&get_statement_key(epoch, &nearest)).is_none()
+            && is_valid(self.epochs, epoch, &nearest)
+        {
+            self.store_statement(epoch, StoredStatement { signed: nearest, is_committed: true });
         }
         self.insert_statements(found);
         result
