@@ -111,9 +111,8 @@ pub fn plan_recovery(
         }
     };
     survivors.check_reported_certificates(&chain)?;
-    causes.extend(
-        spare_count.clone().err().into_iter().chain(survivors.list_voided_receipts(&chain)),
-    );
+    causes.extend(survivors.list_voided_receipts(&chain));
+    causes.extend(spare_count.clone().err());
     if let Some(cause) = causes.first().filter(|_| !options.accepts_unproved_tail) {
         return Err(Refusal::UnprovedTail(cause.clone()));
     }

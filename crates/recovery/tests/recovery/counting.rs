@@ -14,8 +14,10 @@ use super::*;
 /// The node has the log `logged`, and its counter, if any, has the vote for the tip of `voted`.
 fn export_log(node_id: u16, logged: &Branch, voted: Option<&Branch>) -> Named<SurvivorReport> {
     let build_counter = |voted: &Branch| Counter {
-        last_vote: (voted.find_tip_header())
-            .map(|header| LastVote { block: header.compute_id(), prepared_height: header.prepared.height }),
+        last_vote: (voted.find_tip_header()).map(|header| LastVote {
+            block: header.compute_id(),
+            prepared_height: header.prepared.height,
+        }),
         ..Counter::default()
     };
     let (value, cause) = build_report(Survivor {
@@ -45,14 +47,24 @@ fn plan_with_epochs(
 ) -> Result<Plan, Refusal> {
     let edit_configuration = &|committee: &Committee| {
         let rekey = |id| NodeIdentity { id: NodeId(id), ..build_node_identity(NodeId(id + 100)) };
-        Ok(Configuration { nodes: (0..7).map(rekey).collect(), ..committee.configuration().clone() })
+        Ok(Configuration {
+            nodes: (0..7).map(rekey).collect(),
+            ..committee.configuration().clone()
+        })
     };
-    let options =
-        PlanOptions { known_epochs, edit_configuration, accepts_lost_history: false, accepts_unproved_tail };
+    let options = PlanOptions {
+        known_epochs,
+        edit_configuration,
+        accepts_lost_history: false,
+        accepts_unproved_tail,
+    };
     plan_recovery(reports, receipts, &options)
 }
 
-fn plan_from_reports(reports: &[Named<SurvivorReport>], accepts_unproved_tail: bool) -> Result<Plan, Refusal> {
+fn plan_from_reports(
+    reports: &[Named<SurvivorReport>],
+    accepts_unproved_tail: bool,
+) -> Result<Plan, Refusal> {
     let epochs = reports[0].value.recovered.state.epochs().clone();
     plan_with_epochs(reports, &[], epochs, accepts_unproved_tail)
 }
@@ -62,7 +74,8 @@ fn plan_from_reports(reports: &[Named<SurvivorReport>], accepts_unproved_tail: b
 #[test]
 fn a_plan_keeps_every_acknowledged_block_or_has_a_signed_mark() {
     // The index of the voted block, that of the logged one, and whether the node has its counter.
-    let states = [(0, 0), (1, 0), (1, 1)].map(|(voted, logged)| [true, false].map(|it| (voted, logged, it)));
+    let states =
+        [(0, 0), (1, 0), (1, 1)].map(|(voted, logged)| [true, false].map(|it| (voted, logged, it)));
     let states = states.as_flattened();
     for node_count in [4, 7] {
         let committee = build_committee(node_count, 1);
@@ -70,17 +83,24 @@ fn a_plan_keeps_every_acknowledged_block_or_has_a_signed_mark() {
         let branches = [first.clone(), first.add_pipelined_entry("second")];
         let check_case = |indexes: Vec<usize>| {
             let survivors = Vec::from_iter(indexes.iter().map(|index| states[*index]));
-            let reports = Vec::from_iter((0..).zip(&survivors).map(|(node_id, &(voted, logged, has_counter))| {
-                export_log(node_id, &branches[logged], has_counter.then(|| &branches[voted]))
-            }));
-            let vote_count = usize::from(node_count) - survivors.iter().filter(|it| it.0 == 0).count();
+            let reports = Vec::from_iter((0..).zip(&survivors).map(
+                |(node_id, &(voted, logged, has_counter))| {
+                    export_log(node_id, &branches[logged], has_counter.then(|| &branches[voted]))
+                },
+            ));
+            let vote_count =
+                usize::from(node_count) - survivors.iter().filter(|it| it.0 == 0).count();
             let intact_count = survivors.iter().filter(|it| it.0 == it.1 && it.2).count();
             let plan = plan_from_reports(&reports, true).unwrap();
             let is_marked = plan.recovery.has_unproved_tail();
             let is_lost = vote_count >= committee.quorums().quorum
                 && plan.recovery.header.prepared != branches[1].get_tip();
             assert!(is_marked || !is_lost, "{survivors:?}: the plan drops a block silently");
-            assert_eq!(is_marked, intact_count < get_min_survivor_count(&committee), "{survivors:?}");
+            assert_eq!(
+                is_marked,
+                intact_count < get_min_survivor_count(&committee),
+                "{survivors:?}"
+            );
             let highest_logged = survivors.iter().map(|it| it.1).max().unwrap();
             assert_eq!(plan.recovery.header.prepared, branches[highest_logged].get_tip());
             match plan_from_reports(&reports, false) {
@@ -90,7 +110,8 @@ fn a_plan_keeps_every_acknowledged_block_or_has_a_signed_mark() {
             (is_marked, is_lost)
         };
         let cases = (1..=node_count.into()).flat_map(|count| list_multisets(states.len(), count));
-        let counts = count_outcomes(Vec::from_iter(cases).into_par_iter().map(check_case).collect());
+        let counts =
+            count_outcomes(Vec::from_iter(cases).into_par_iter().map(check_case).collect());
         eprintln!("{node_count} nodes, (is_marked, is_lost): {counts:?}");
         assert_eq!(counts.len(), 3, "{counts:?}");
     }
@@ -105,15 +126,22 @@ fn the_epoch_of_a_pending_change_ends_unmarked_only_with_enough_of_its_voters() 
     let plan = plan_from_reports(&export_logs([2, 3, 4]), false).unwrap();
     assert_eq!(plan.next_step, NextStep::RecoverAgain);
 
-    let without_counter = [vec![export_log(2, &log, None)], export_logs([3, 4, 5]).to_vec()].concat();
+    let without_counter =
+        [vec![export_log(2, &log, None)], export_logs([3, 4, 5]).to_vec()].concat();
     for reports in [&export_logs([3, 4, 5])[..], &export_logs([4, 5, 6]), &without_counter] {
         let refusal = plan_from_reports(reports, false).unwrap_err();
         assert!(
-            matches!(refusal, Refusal::UnprovedTail(UnprovedTail::TooFewSurvivors { epoch: Epoch(1), .. })),
+            matches!(
+                refusal,
+                Refusal::UnprovedTail(UnprovedTail::TooFewSurvivors { epoch: Epoch(1), .. })
+            ),
             "{refusal}"
         );
         let first = plan_from_reports(reports, true).unwrap();
-        assert_eq!((first.next_step, first.recovery.has_unproved_tail()), (NextStep::PlanAgain, false));
+        assert_eq!(
+            (first.next_step, first.recovery.has_unproved_tail()),
+            (NextStep::PlanAgain, false)
+        );
         let mut epochs = first.chain.epochs().clone();
         epochs.extend(sign_plan(&first.recovery, 0..5)).unwrap();
         assert!(plan_with_epochs(reports, &[], epochs.clone(), false).is_err());
@@ -122,10 +150,15 @@ fn the_epoch_of_a_pending_change_ends_unmarked_only_with_enough_of_its_voters() 
     }
 }
 
-fn list_outdated_ids(reports: &[Named<SurvivorReport>], receipts: &[Named<VerifiedCertificate>]) -> Vec<u16> {
+fn list_outdated_ids(
+    reports: &[Named<SurvivorReport>],
+    receipts: &[Named<VerifiedCertificate>],
+) -> Vec<u16> {
     let epochs = EpochChain::from_committee(build_committee(7, 1));
     match plan_with_epochs(reports, receipts, epochs, false) {
-        Err(Refusal::UnprovedTail(UnprovedTail::TooFewSurvivors { outdated_ids, .. })) => outdated_ids,
+        Err(Refusal::UnprovedTail(UnprovedTail::TooFewSurvivors { outdated_ids, .. })) => {
+            outdated_ids
+        }
         result => result.map(|_| Vec::new()).unwrap(),
     }
 }
@@ -135,32 +168,33 @@ fn a_machine_image_is_outdated_without_a_voted_block_unless_it_has_a_later_view(
     let (committee, prefix) = (build_committee(7, 1), build_branch(&["first", "prepared"]));
     let voted = prefix.add_entries(&["uncommitted"]).add_pipelined_entry("voted");
     let certificate = build_certificate(&committee, *voted.find_tip_header().unwrap(), 5);
-    let receipts = [Named { name: "receipt".into(), value: certificate.verify(&committee).unwrap() }];
+    let receipts =
+        [Named { name: "receipt".into(), value: certificate.verify(&committee).unwrap() }];
     let later_view = prefix.enter_view(View(2)).add_entries(&["fork"]);
-    let reports = [(0, &voted), (2, &later_view), (3, &prefix)].map(|(id, log)| export_intact_log(id, log));
+    let reports =
+        [(0, &voted), (2, &later_view), (3, &prefix)].map(|(id, log)| export_intact_log(id, log));
     assert_eq!(list_outdated_ids(&reports, &receipts), [3]);
 }
 
-/// Nodes 0 to 4 sign each justification.
+/// Nodes 0 to 4 sign each justification. No report has a certificate.
 #[test]
 fn a_valid_justification_shows_a_machine_image_and_a_forged_one_does_not() {
-    let (empty, full) = (build_branch(&[]), build_branch(&["a", "b"]));
-    let mut reports = [(5, &full), (6, &empty), (0, &empty)].map(|(id, log)| export_intact_log(id, log));
-    assert!(reports[0].value.recovered.state.certificate().is_none());
-    assert_eq!(list_outdated_ids(&reports, &[]), [0]);
-
-    let mut forged = Block::clone(&full.blocks[1].full_block.block);
+    let valid = Block::clone(&build_branch(&["a", "b"]).blocks[1].full_block.block);
+    let mut forged = valid.clone();
     forged.header.prepared.digest = Digest::ZERO;
-    reports[0] = export_intact_log(5, &empty);
-    reports[0].value.recovered.recent_blocks.push(forged.into());
-    assert_eq!(list_outdated_ids(&reports, &[]), [0; 0]);
+    for (block, expected_ids) in [(valid, vec![0]), (forged, vec![])] {
+        let mut reports = [5, 6, 0].map(|node_id| export_intact_log(node_id, &build_branch(&[])));
+        reports[0].value.recovered.recent_blocks.push(block.into());
+        assert_eq!(list_outdated_ids(&reports, &[]), expected_ids);
+    }
 }
 
 /// The leader, node 1, is lost.
 #[test]
 fn a_marked_plan_ends_below_an_undecided_fork_and_clients_reject_both_branches_as_lost() {
     let [common, left, right] = [&["a"][..], &["a", "b"], &["a", "x"]].map(build_branch);
-    let reports = [(2, &left), (3, &left), (4, &right), (5, &right)].map(|(id, log)| export_intact_log(id, log));
+    let reports = [(2, &left), (3, &left), (4, &right), (5, &right)]
+        .map(|(id, log)| export_intact_log(id, log));
     let refusal = plan_from_reports(&reports, false).unwrap_err();
     assert!(matches!(refusal, Refusal::UnprovedTail(UnprovedTail::Fork(_))), "{refusal}");
     let plan = plan_from_reports(&reports, true).unwrap();
@@ -175,7 +209,8 @@ fn a_marked_plan_ends_below_an_undecided_fork_and_clients_reject_both_branches_a
 
     // The signatures cover the mark.
     let mut certificate = Certificate::clone(&proof.certificate);
-    certificate.header = plan.chain.build_plan(plan.recovery.record.change.configuration.clone()).header;
+    certificate.header =
+        plan.chain.build_plan(plan.recovery.record.change.configuration.clone()).header;
     let unmarked = EpochProof { certificate: certificate.into(), ..EpochProof::clone(&proof) };
     assert!(!unmarked.has_unproved_tail());
     assert_eq!(unmarked.verify(&build_committee(7, 1)).err(), Some(VerifyError::InvalidSignature));

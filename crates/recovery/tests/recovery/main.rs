@@ -1,6 +1,7 @@
 //! C5 and C6: which chain a disaster recovery keeps, and who accepts its proof.
 
 mod certificates;
+mod counting;
 mod exhaustive;
 mod false_reports;
 mod install;

@@ -83,6 +83,24 @@ async fn a_crashed_log_without_its_last_writes_does_not_count_without_its_counte
 }
 
 #[tokio::test]
+async fn a_truncated_log_gives_a_report_that_does_not_count_once_a_start_has_recorded_the_loss() {
+    let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(0));
+    cluster.append_lines(0, "entry").await;
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    cluster.kill_all_nodes();
+    let path = cluster.get_state_path(node_id, StatePart::Data).join("log/0000000000.segment");
+    let bytes = fs::read(&path).unwrap();
+    fs::write(path, &bytes[..bytes.iter().rposition(|byte| *byte != 0).unwrap() / 2]).unwrap();
+    invoke_export(&cluster, node_id, "").expect_error(1, "has lost records").await;
+
+    fs::write(cluster.get_log_file(node_id), "").unwrap();
+    cluster.start_node(node_id).unwrap();
+    cluster.wait_for_log(node_id, "starting node_id=0").await;
+    cluster.kill_all_nodes();
+    check_export(invoke_export(&cluster, node_id, ""), Some("its log has lost records")).await;
+}
+
+#[tokio::test]
 async fn a_node_that_was_wiped_or_restored_counts_only_once_it_has_voted_again() {
     for is_wiped in [false, true] {
         let mut cluster = TestCluster::start(4).await;
