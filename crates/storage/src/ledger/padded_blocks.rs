@@ -26,7 +26,7 @@ pub(super) struct PaddedBlocks {
 }
 
 impl PaddedBlocks {
-    fn contains_row(&self, row: u64) -> bool {
+    pub fn contains_row(&self, row: u64) -> bool {
         let index = self.rows.partition_point(|rows| rows.end <= row);
         self.rows.get(index).is_some_and(|rows| rows.contains(&row))
     }
