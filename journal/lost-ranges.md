@@ -35,9 +35,16 @@ node could store the uncertified blocks, but could prove them to no client.
   declaration would confirm a false one. A report now says whether it attests a boundary. The exhaustive test has that mutation.
 - "A survivor can pad whatever is damaged locally." Its padded segment may replace an object that is damaged elsewhere and has the
   block. It reads that extent from the archive first.
+- "A padded segment is archived like any other." The archiver looks for the header of each indexed block in an object, took the padded one for another
+  backup's, and uploaded it 67 times in 6 s. It now skips the padded rows.
 - "The challenge can skip a node's own gaps." Nodes that hold different parts of a loss then give different digests. All skip the signed positions.
 
 ## Check
 
 `crates/recovery/tests/recovery/lost_boundaries.rs` runs the real selection on 819,200 cases: two honest reports and a false one,
 every set of three missing blocks each, and every pair of 20 claims of the false report. Each of five mutations has a violation.
+
+## Open
+
+A survivor rebuilds an index page by a replay, which cannot pass padding: the rows of each stream link to lost rows. A node that has copied the
+history around the loss has no such limit, because each of its parts starts at a snapshot. Splitting the survivor's log at `resume` would remove it.
