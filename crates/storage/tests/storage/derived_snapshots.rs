@@ -33,6 +33,11 @@ fn assert_derived_snapshot(
     let report = ledger.build_history_report(&ledger.scan_holdings(Default::default()), state);
     let resume = report.boundaries.iter().find(|it| it.snapshot.is_some()).unwrap();
     assert!(resume.verify_proof(state.epochs()).unwrap().is_some());
+    let mut false_resume = resume.clone();
+    false_resume.proof.as_mut().unwrap().subtree_hashes[0].0[0] ^= 1;
+    false_resume.verify_proof(state.epochs()).unwrap_err();
+    (false_resume.proof, false_resume.block.checkpoint.size) = (resume.proof.clone(), 0);
+    false_resume.verify_proof(state.epochs()).unwrap_err();
     let bytes = resume.snapshot.clone().unwrap();
     let snapshot = JoinSnapshot::decode_for_history(build_genesis(), &bytes).unwrap();
     let expected_id = build_snapshot(history, end_index).state().compute_snapshot_id();

@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use nuvale_client::NodeStatus;
+use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 use serde_json::Value;
 
 use super::{activate_latest_version, open_fixture, read_lines};
+use crate::reconfiguration::lost_history::{declare_loss, wait_for_status};
 use crate::support::{TIMEOUT, TestCluster, wait_until};
 
 const LAGGING_ID: NodeId = NodeId(2);
@@ -130,6 +133,16 @@ async fn check_loss_fixture(release: &str) {
         assert_ne!(invoke_read(FIRST_KEPT_POSITION - 1, 1).run().await.exit_code, Some(0));
     }
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
+
+    // The old file has no snapshot, so a node with an empty disk needs a declaration.
+    let node_ids = cluster.list_nodes();
+    declare_loss(&mut cluster, &Vec::from_iter(node_ids.iter().map(|id| id.0))).await;
+    cluster.stop_nodes(&node_ids[..1]).await.unwrap();
+    cluster.wipe_state(node_ids[0], &[StatePart::Data]).unwrap();
+    cluster.start_and_wait().await;
+    let is_complete = |it: &NodeStatus| it.missing_entry_count.is_none() && it.lost_entry_count > 0;
+    let status = wait_for_status(&cluster, node_ids[0], is_complete).await;
+    assert_eq!(status.history_gaps.unwrap().last().unwrap().end, FIRST_KEPT_POSITION);
 }
 
 macro_rules! test_fixtures {
