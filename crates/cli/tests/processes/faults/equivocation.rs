@@ -3,6 +3,7 @@
 mod unpinned;
 
 use futures::future::{join_all, try_join_all};
+use nuvale_client::CommittedEntry;
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::{CommitRule, EvidenceKind, NodeId};
 use serde_json::{Value, json};
@@ -42,29 +43,30 @@ async fn append_in_both_halves(
     pinned.set_fault(cluster, leader, "pair-batches,equivocate").await;
     let appends = try_join_all(writers.iter().map(|writer| writer.append("instruction".into())));
     // Under the hybrid rule, neither branch commits in the leader's view.
-    if cluster.get_genesis().commit_rule == CommitRule::Hybrid {
-        tokio::join!(appends, pinned.release_after_equivocation(cluster)).0.unwrap();
+    let entries = if cluster.get_genesis().commit_rule == CommitRule::Hybrid {
+        tokio::join!(appends, pinned.release_after_equivocation(cluster)).0.unwrap()
     } else {
-        appends.await.unwrap();
+        let entries = appends.await.unwrap();
         pinned.release_timeouts(cluster).await;
-    }
-    (leader, fetch_both_receipts(cluster, leader).await)
-}
-
-async fn fetch_both_receipts(cluster: &TestCluster, leader: NodeId) -> Vec<Value> {
-    let fetch_receipt = |(member_id, node_id)| {
-        let arguments = format!("receipt --node {node_id} --timeout 60s --stream 0 --sequence 0");
-        cluster.invoke_as_member(member_id, &arguments).read_json()
+        entries
     };
-    join_all(list_routes(cluster, leader).map(fetch_receipt)).await.concat()
+    (leader, build_receipts(&entries))
 }
 
-/// The leaf hashes that a client of one node of each half reads, once it has `size` of them.
+fn build_receipts(entries: &[CommittedEntry]) -> Vec<Value> {
+    entries.iter().map(|entry| json!(entry.build_receipt())).collect()
+}
+
+/// The first `size` leaf hashes of one node of each half. Only an auditor's bounded read asks no other node.
 async fn read_both_halves(cluster: &TestCluster, leader: NodeId, size: u64) -> Vec<Vec<Value>> {
     let mut ledgers = Vec::new();
-    for (member_id, node_id) in list_routes(cluster, leader) {
-        let arguments = format!("read --node {node_id} --min-size {size} --timeout 60s");
-        let lines = cluster.invoke_as_member(member_id, &arguments).read_json().await;
+    for (_, node_id) in list_routes(cluster, leader) {
+        let arguments =
+            format!("read --node {node_id} --min-size {size} --count {size} --timeout 60s");
+        let checkpoint_file = cluster.get_directory().path().join(format!("{node_id}.checkpoint"));
+        let read =
+            cluster.invoke_as_auditor(&arguments).with_path("--checkpoint-file", checkpoint_file);
+        let lines = read.read_json().await;
         ledgers.push(lines[..size as usize].iter().map(|line| line["leaf_hash"].clone()).collect());
     }
     ledgers

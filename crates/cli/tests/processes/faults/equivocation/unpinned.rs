@@ -33,8 +33,8 @@ async fn append_and_read_both_halves(
     let first = writers[0].append("instruction".into());
     // The leader must propose the first alone, or both halves may get the second before it.
     tokio::time::sleep(Duration::from_millis(15)).await;
-    try_join_all([first, writers[1].append("instruction".into())]).await.unwrap();
-    (fetch_both_receipts(cluster, leader).await, read_both_halves(cluster, leader, 3).await)
+    let entries = try_join_all([first, writers[1].append("instruction".into())]).await.unwrap();
+    (build_receipts(&entries), read_both_halves(cluster, leader, 3).await)
 }
 
 async fn has_view_ended(cluster: &TestCluster, view: View) -> bool {
