@@ -197,7 +197,7 @@ async fn a_node_with_a_full_disk_serves_reads_and_votes_again_once_it_has_space(
     cluster.wait_for_cause(node_id, Some("writes wait for disk space")).await;
     assert_eq!(cluster.read_metric(node_id, "nuvale_storage_disk_full").await, 1.0);
     load.wait_for_progress().await;
-    let read = cluster.invoke_as_auditor(&format!("read --node {node_id} --timeout 60s"));
+    let read = cluster.invoke_as_auditor(&format!("read --node {node_id} --count 3 --timeout 60s"));
     assert!(read.read_json().await.len() > 3);
 
     fs::remove_file(&full_disk_file).unwrap();

@@ -92,7 +92,8 @@ async fn reads_continue_while_other_keys_hold_all_memory_beyond_the_reserve() {
         loop {
             let mut stream =
                 connect_member(&cluster, 1 + index % 200, FRAMED_APPEND_PROTOCOL).await;
-            stream.write_all(&bytes).await.unwrap();
+            // On a loaded machine, the node may close the idle connection before this write.
+            stream.write_all(&bytes).await.ok();
             stream.read_to_end(&mut Vec::new()).await.ok();
         }
     }));
