@@ -8,16 +8,19 @@ use nuvale_types::*;
 use crate::samples::*;
 
 /// Five operators end epoch 0 at its genesis block.
-fn build_recovery_proof() -> EpochProof {
+fn build_recovery_proof(has_unproved_tail: bool) -> EpochProof {
     let record = ConfigurationRecord { signatures: Vec::new(), ..build_record() };
     let checkpoint = Checkpoint { size: 1, root: record.compute_leaf_hash() };
-    let plan = RecoveryPlan::new(
+    let mut plan = RecoveryPlan::new(
         &COMMITTEE,
         COMMITTEE.genesis_block(),
         record.into(),
         Vec::new(),
         checkpoint,
     );
+    if has_unproved_tail {
+        plan.mark_unproved_tail();
+    }
     let signatures: Vec<_> =
         (2..7).map(OperatorId).map(|id| plan.sign(id, &derive_operator_key(id))).collect();
     let proof = plan.build_proof(&COMMITTEE, &signatures).unwrap();
@@ -68,7 +71,8 @@ fn encodings_match_the_pinned_file() {
         "evidence": build_evidence(),
         "evidence_hex": const_hex::encode(encode(&build_evidence())),
         "epoch_proof": build_epoch_proof(build_record(), 2),
-        "recovery_proof": build_recovery_proof(),
+        "recovery_proof": build_recovery_proof(false),
+        "unproved_recovery_proof": build_recovery_proof(true),
         "version_2_receipt": build_activated_receipt(),
     });
     let expected: serde_json::Value =

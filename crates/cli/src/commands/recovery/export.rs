@@ -149,7 +149,9 @@ fn find_lost_writes(location: &NodeLocation) -> anyhow::Result<Option<UnprovedLo
     };
     let cause = match (marker_file.try_exists()?, has_damage) {
         (true, _) => format!("{marker_file:?} declares that its state was lost or restored"),
-        (false, true) => format!("its log has lost records, as {damage_path:?} shows"),
+        (false, true) => format!(
+            "its log has lost records, as {damage_path:?} shows (delete that directory if the node has been ready since its newest file was written)"
+        ),
         (false, false) => return Ok(None),
     };
     Ok(Some(UnprovedLog::Storage(cause)))
