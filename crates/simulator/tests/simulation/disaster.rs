@@ -68,3 +68,29 @@ fn the_only_survivor_in_the_newest_epoch_cannot_choose_the_stream_heads() -> Res
     assert!(outcomes.contains(&RecoveryOutcome::Certified), "{outcomes:?}");
     Ok(())
 }
+
+/// Two of five nodes log the change, which removes one of them, and miss its commit.
+#[test]
+fn survivors_that_have_missed_a_change_do_not_prove_that_its_epoch_is_empty()
+-> Result<(), Violation> {
+    let mut simulation = Simulation::new(Scenario::new(5, 0));
+    simulation.submit_random_entries();
+    simulation.run_for(Duration::from_secs(4))?;
+    let leader = usize::from(simulation.get_status(0).leader_id.0);
+    let survivors = [1, 2].map(|offset| (leader + offset) % 5);
+    simulation.set_packet_filter(move |_, recipient, packet| {
+        let is_block = matches!(packet.find_message(), None | Some(Message::Proposal { .. }));
+        is_block || !survivors.contains(&recipient)
+    });
+    simulation.submit_change(Change::Remove, survivors[0]);
+    simulation.run_for(Duration::from_secs(4))?;
+    let acknowledged_count = simulation.get_acknowledgements().len();
+    simulation.submit_random_entries();
+    simulation.run_for(Duration::from_secs(8))?;
+    assert!(simulation.get_acknowledgements().len() > acknowledged_count);
+    let epochs = [leader, survivors[0], survivors[1]].map(|host| simulation.get_status(host).epoch);
+    assert_eq!(epochs, [Epoch(1), Epoch(0), Epoch(0)]);
+    // The last outcome is that of those two.
+    assert_eq!(simulation.check_disaster_recovery()?.last(), Some(&RecoveryOutcome::Unproved));
+    Ok(())
+}
