@@ -55,12 +55,14 @@ def wait_for_catch_up(cluster, data_directory):
 
 
 def test_a_node_frees_its_disk_after_an_archive_outage_with_short_entries(stopped_cluster):
+    """The 64 MiB of commits beyond the log have an index of 11 MB with these entries, and of 66 MiB
+    with the shortest. The reserve is 16 MiB here, and 512 MiB on a production node."""
     cluster = stopped_cluster
-    data_directory, archive_directory = mount_data_disk(cluster, 20), configure_archive(cluster)
+    data_directory, archive_directory = mount_data_disk(cluster, 128), configure_archive(cluster)
     cluster.start_all_nodes()
     append_batches(cluster, 10, [b"entry"])
     cluster.stop_process(0, signal.SIGTERM)
-    append_batches(cluster, 400, [bytes(200)] * 400)
+    append_batches(cluster, 400, [bytes(200)] * 2000)
     unavailable_directory = archive_directory.rename(cluster.directory / "unavailable")
     archive_directory.touch()
     cluster.start_nodes([0])
@@ -89,4 +91,4 @@ def test_a_production_node_refuses_an_archive_on_a_disk_below_4_gib(tmp_path):
         configure_archive(cluster)
         cluster.start_nodes([0])
         assert cluster.processes[0].wait(TIMEOUT_S) == 2
-        assert "[archive] needs at least 4294967296" in cluster.read_log(0)
+        assert "[archive] needs at least 4294967296" in (cluster.directory / "0.log").read_text()
