@@ -51,7 +51,8 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def run_verify(arguments: argparse.Namespace, _: Cli, verifier: Verifier) -> int:
-    summary = verify_file(verifier, arguments.file.read_bytes())
+    with arguments.file.open("rb") as file:
+        summary = verify_file(verifier, file)
     print(f"{summary.line_count} lines verify")
     if summary.hash_only_count:
         print(f"not proved: the content of {summary.hash_only_count} leaves with only a leaf_hash")

@@ -70,9 +70,10 @@ def check_evidence(
 ) -> None:
     for node_id, copy in ledger.copies.items():
         named_ids = set()
-        for evidence in copy.evidence:
+        lines = iter(copy.evidence)
+        for evidence in lines:
             try:
-                verifier.verify_document(evidence)
+                verifier.verify_document(evidence, lines)
             except InvalidError as error:
                 findings.add_violation("P5", f"node {node_id} has invalid evidence: {error}")
                 continue

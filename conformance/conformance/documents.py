@@ -4,6 +4,7 @@ import base64
 import codecs
 import struct
 from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise
 
@@ -23,16 +24,22 @@ class Summary:
     """Each with its first and its last missing index."""
 
 
-def verify_file(verifier: Verifier, text: bytes) -> Summary:
+def verify_file(verifier: Verifier, file: Iterable[bytes]) -> Summary:
     """Raises `InvalidError` if a line is invalid or a list is incomplete."""
     summary, checker = Summary(), ListChecker()
     indexes: dict[Stream, set[int]] = defaultdict(set)
     leaves: list[Json] = []
-    lines = (line.removeprefix(codecs.BOM_UTF8) for line in text.splitlines())
-    for line in filter(bytes.strip, lines):
-        document = parse_json(line)
-        require(isinstance(document, dict), "a line is not an object")
-        summary.line_count += 1
+
+    def parse_lines() -> Iterator[tuple[bytes, Json]]:
+        lines = (it.removeprefix(codecs.BOM_UTF8) for chunk in file for it in chunk.splitlines())
+        for line in filter(bytes.strip, lines):
+            document = parse_json(line)
+            require(isinstance(document, dict), "a line is not an object")
+            summary.line_count += 1
+            yield line, document
+
+    documents = parse_lines()
+    for line, document in documents:
         if "checkpoint" in document and "cutoff" not in document:
             verify_read(verifier, leaves, document)
             summary.hash_only_count += sum(len(leaf) == 2 for leaf in leaves)
@@ -45,7 +52,7 @@ def verify_file(verifier: Verifier, text: bytes) -> Summary:
             leaves.append(document)
         else:
             require(not leaves, "no checkpoint line follows the leaves of a read")
-            verifier.verify_document(document)
+            verifier.verify_document(document, (following for _, following in documents))
             if "sequence" in document:
                 stream = document["member_id"], document["stream_id"]
                 checker.record_line(line, stream, document["sequence"])

@@ -166,6 +166,7 @@ EVIDENCE = define_structure(
     second=SIGNED_STATEMENT,
     headers=define_list(HEADER),
 )
+HEADER_LINE = define_structure(headers=define_list(HEADER))
 CUTOFF_PROOF = define_structure(
     cutoff=encode_string,
     checkpoint=CHECKPOINT,

@@ -4,8 +4,8 @@ import base64
 import re
 import struct
 import tomllib
+from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime, timedelta
-from itertools import pairwise
 from pathlib import Path
 
 from .encoding import (
@@ -17,6 +17,7 @@ from .encoding import (
     EPOCH_PROOF,
     EVIDENCE,
     HEADER,
+    HEADER_LINE,
     RECEIPT,
     STATEMENT,
     U16,
@@ -56,13 +57,16 @@ class Verifier:
         self.ledger_id = self.epochs[0].compute_digest()
         self._end_headers: dict[int, Json] = {}
 
-    def verify_document(self, document: Json) -> None:
-        """Verifies a receipt, a cutoff or evidence, after the epoch proofs that it carries."""
+    def verify_document(self, document: Json, following: Iterable[Json] = ()) -> None:
+        """Verifies a receipt, a cutoff or evidence, after the epoch proofs that it carries.
+
+        Evidence consumes the lines with its omitted headers from `following`.
+        """
         try:
             document = normalize_hexadecimal(document)
             self.verify_epoch_proofs(document)
             if "kind" in document:
-                self.verify_evidence(document)
+                self.verify_evidence(document, iter(following))
             elif "cutoff" in document:
                 self.verify_cutoff(document)
             else:
@@ -112,7 +116,7 @@ class Verifier:
             require(is_inside, f"{checkpoint} is not before its epoch's end, {end}")
         return checkpoint
 
-    def verify_evidence(self, evidence: Json) -> None:
+    def verify_evidence(self, evidence: Json, following: Iterator[Json]) -> None:
         EVIDENCE(remove_epoch_proofs(evidence))
         signed_statements = evidence["first"], evidence["second"]
         for signed in signed_statements:
@@ -121,7 +125,7 @@ class Verifier:
         names = EVIDENCE_STATEMENTS[evidence["kind"]]
         first, second = (signed_statements[index]["statement"][names[index]] for index in (0, 1))
         if names[1] in ("proposal", "vote"):
-            require(is_fork(first, second, evidence["headers"]), "the block IDs do not fork")
+            verify_fork(first, second, evidence["headers"], following)
             return
         require(not evidence["headers"], f"{evidence['kind']} takes no headers")
         if evidence["kind"] == "hidden-vote":
@@ -256,23 +260,26 @@ def verify_recovery_header(header: Json, record: Json) -> None:
     require(header["checkpoint"]["size"] == size, f"the recovery header's size is not {size}")
 
 
-def is_fork(first: Json, second: Json, headers: list[Json]) -> bool:
-    if first["view"] != second["view"]:
-        return False
-    if not headers:
-        is_different = DIGEST(first["digest"]) != DIGEST(second["digest"])
-        return first["height"] == second["height"] and is_different
-    return (
-        len(headers) <= MAX_EVIDENCE_HEADERS
-        and headers[0]["height"] == first["height"] + 1
-        and DIGEST(headers[0]["parent"]) != DIGEST(first["digest"])
-        and compute_block_id(headers[-1]) == second
-        and all(
-            (child["height"], child["parent"])
-            == (parent["height"] + 1, compute_block_id(parent)["digest"])
-            for parent, child in pairwise(headers)
-        )
-    )
+def verify_fork(first: Json, second: Json, headers: list[Json], following: Iterator[Json]) -> None:
+    """Descends from `second` to the height of `first`, and holds one line at a time."""
+    require(first["view"] == second["view"], "the views differ")
+    height, digest = second["height"], second["digest"]
+    while True:
+        require(len(headers) <= MAX_EVIDENCE_HEADERS, "a line has too many headers")
+        for header in reversed(headers):
+            block = compute_block_id(header)
+            is_linked = (block["height"], block["digest"]) == (height, digest)
+            require(is_linked, f"the header at height {height} does not link the blocks")
+            require(height < second["height"] or block == second, "second misstates its view")
+            height, digest = height - 1, header["parent"]
+        if height <= first["height"]:
+            break
+        line = normalize_hexadecimal(next(following, {"headers": []}))
+        HEADER_LINE(line)
+        headers = line["headers"]
+        require(bool(headers), f"the linking header at height {height} is missing")
+    is_fork = height == first["height"] and DIGEST(digest) != DIGEST(first["digest"])
+    require(is_fork, "the block IDs do not fork")
 
 
 def is_vote_hidden(vote: Json, report: Json) -> bool:

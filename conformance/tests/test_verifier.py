@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from conformance.documents import verify_file
 from conformance.encoding import InvalidError, Json, parse_json
 from conformance.verifier import Verifier, load_verifier
 
@@ -154,6 +155,25 @@ def test_published_vector_verifies_only_unaltered(name: str) -> None:
         assert len(verifier.epochs) == 2
     else:
         assert_only_original_verifies(verifier, vectors[name])
+
+
+def test_linking_headers_may_follow_their_evidence_from_the_highest_down() -> None:
+    vectors = json.loads((REPOSITORY / "crates/types/tests/vectors.json").read_text())
+    evidence = vectors["evidence"]
+    pair = evidence | {"headers": []}
+    lower, higher = ({"headers": [header]} for header in evidence["headers"])
+
+    def count_lines(*documents: Json) -> int:
+        lines = (json.dumps(document).encode() for document in documents)
+        return verify_file(Verifier(vectors["configuration"]), lines).line_count
+
+    assert count_lines(pair, higher, lower, evidence | higher, lower) == 5
+    for invalid in [pair], [pair, higher], [pair, lower, higher], [evidence, lower], [higher]:
+        with pytest.raises(InvalidError):
+            count_lines(*invalid)
+    for altered in alter_each_value(lower):
+        with pytest.raises(InvalidError):
+            count_lines(pair, higher, altered)
 
 
 def test_repeated_field_is_invalid() -> None:

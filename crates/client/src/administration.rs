@@ -1,4 +1,4 @@
-//! Status, evidence, blocks and fault injection.
+//! Status, blocks and fault injection.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,10 +10,10 @@ use nuvale_api::proto;
 pub use nuvale_api::proto::NodeState;
 use nuvale_api::resolver::resolve_address;
 pub use nuvale_operator_rules::ChallengeAnswer;
-use nuvale_types::encoding::{decode, encode};
+use nuvale_types::encoding::decode;
 use nuvale_types::{
-    Block, Epoch, Evidence, FormatVersion, Height, NodeId, NodeIdentity, VerifiedCertificate,
-    VerifiedEvidence, VerifyError, View,
+    Block, Epoch, FormatVersion, Height, NodeId, NodeIdentity, VerifiedCertificate, VerifyError,
+    View,
 };
 use tokio::time::timeout;
 
@@ -153,24 +153,6 @@ impl Client {
         reports
     }
 
-    /// Returns the verified evidence of the pinned node, or else of a quorum of nodes, since a
-    /// faulty node may hide what it holds.
-    pub async fn get_evidence(&self) -> Result<Vec<VerifiedEvidence>, Error> {
-        let lists = self.ask_quorum(Node::get_evidence, |_| false).await?;
-        let mut evidence: Vec<_> = lists.into_iter().flatten().collect();
-        evidence.sort_by_cached_key(|proof| (proof.node_id, encode(&**proof)));
-        evidence.dedup();
-        Ok(evidence)
-    }
-
-    /// Auditors and operators only. Gives the evidence to the pinned node, or else to a quorum.
-    pub async fn submit_evidence(&self, evidence: &Evidence) -> Result<(), Error> {
-        let request = &proto::SubmitEvidenceRequest { evidence: encode(evidence).into() };
-        let submit =
-            |mut node: Node| async move { Ok(node.rpc.submit_evidence(request.clone()).await?) };
-        self.ask_quorum(submit, |_| false).await.map(drop)
-    }
-
     /// Auditors only. Reads one page of an epoch's committed blocks. A `max_block_count` of 0 leaves
     /// the limit to the node.
     pub async fn read_blocks(
@@ -236,21 +218,6 @@ impl Node {
             history_gaps: decode_history_gaps(&status.history_gaps)?,
             summary: status.summary,
         })
-    }
-
-    async fn get_evidence(mut self) -> Result<Vec<VerifiedEvidence>, NodeError> {
-        let response = self.rpc.get_evidence(proto::GetEvidenceRequest {}).await?.into_inner();
-        let cluster = self.client.cluster();
-        let mut verified = Vec::new();
-        for encoded in response.evidence {
-            let evidence: Evidence = decode(&encoded)?;
-            if evidence.epoch > cluster.get_committee().epoch() {
-                self.clone().fetch_epochs().await?;
-            }
-            let committee = cluster.get_epochs().get_committee(evidence.epoch)?.clone();
-            verified.push(evidence.verify(&committee)?);
-        }
-        Ok(verified)
     }
 
     async fn read_blocks(

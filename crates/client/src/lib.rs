@@ -34,6 +34,7 @@ mod copy_verification;
 mod documents;
 mod entry_limits;
 mod error;
+mod evidence;
 mod line_formatter;
 mod line_reader;
 mod lost_entries;
@@ -60,6 +61,7 @@ pub use self::documents::{
 };
 pub use self::entry_limits::EntryLimits;
 pub use self::error::{AppendError, Error, NodeError, Rejection};
+pub use self::evidence::EvidenceReader;
 pub use self::line_formatter::{
     format_dated_receipts, format_evidence_line, format_line, format_receipts,
     format_receipts_in_parallel, format_self_contained_line,

@@ -228,7 +228,7 @@ impl EvidenceVerifier {
         is_conflict.then_some(VerifiedEvidence(self.evidence)).ok_or(NO_CONFLICT)
     }
 
-    /// For a node: `lowest` and `highest` are the headers that its own log has at the ends of the missing
+    /// `lowest` and `highest` are the headers that a trusted log has at the ends of the missing
     /// heights. A log is one chain, so the headers between them need not be read.
     pub fn finish_with_log(
         mut self,
@@ -257,6 +257,14 @@ impl EvidenceVerifier {
 /// Proof that the enclave of `node_id` is broken. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifiedEvidence(Arc<Evidence>);
+
+impl VerifiedEvidence {
+    /// Returns a verifier that takes the omitted headers again.
+    pub fn restart_verification(&self) -> EvidenceVerifier {
+        let cursor = self.follow_headers().expect("the headers are verified");
+        EvidenceVerifier { evidence: self.0.clone(), cursor }
+    }
+}
 
 impl Deref for VerifiedEvidence {
     type Target = Evidence;

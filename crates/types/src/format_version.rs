@@ -43,6 +43,12 @@ impl FormatVersion {
     pub fn may_have_legacy_block_times(self) -> bool {
         self == Self::V1
     }
+
+    /// Whether a client that cannot verify evidence with omitted headers gets the other evidence alone.
+    /// Otherwise it gets all, and fails.
+    pub fn hides_distant_evidence_from_old_clients(self) -> bool {
+        self == Self::V1
+    }
 }
 
 impl Default for FormatVersion {

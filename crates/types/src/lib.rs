@@ -56,7 +56,7 @@ pub use epoch::{
     ConfigurationChange, ConfigurationRecord, EpochChain, EpochProof, OperatorSignature,
 };
 pub use error::VerifyError;
-pub use evidence::{Evidence, EvidenceKind, VerifiedEvidence};
+pub use evidence::{Evidence, EvidenceKind, EvidenceVerifier, VerifiedEvidence};
 pub use format_version::FormatVersion;
 pub use ids::{AuditorId, Epoch, Height, MemberId, NodeId, OperatorId, Position, StreamId, View};
 pub use leaf::{Entry, Salt, StreamKey};

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashSet;
 use nuvale_types::{
-    Certificate, Checkpoint, EpochChain, Evidence, NodeId, VerifiedCertificate, VerifyError,
+    Certificate, Checkpoint, EpochChain, Evidence, EvidenceVerifier, NodeId, VerifiedCertificate,
+    VerifyError,
 };
 use rayon::prelude::*;
 
@@ -116,7 +117,10 @@ pub(super) fn check_evidence(
     let mut named_nodes = BTreeSet::new();
     for evidence in stored_evidence {
         let committee = epochs.get_committee(evidence.epoch);
-        match committee.and_then(|committee| evidence.clone().verify(committee)) {
+        let verifier =
+            committee.and_then(|committee| evidence.clone().start_verification(committee));
+        // The omitted headers are verified only for a running node, by the client that reads its evidence.
+        match verifier.and_then(EvidenceVerifier::finish_stored) {
             Ok(verified) => drop(named_nodes.insert(verified.node_id)),
             Err(error) => violations.add(
                 Promise::P5,

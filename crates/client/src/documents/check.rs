@@ -7,16 +7,17 @@ use anyhow::{Context, ensure};
 use nuvale_api::files::json::parse_json;
 use nuvale_types::merkle::{verify_consistency, verify_inclusion};
 use nuvale_types::{
-    CutoffProof, Digest, EpochChain, EpochProof, Evidence, Position, VerifiedCertificate,
-    VerifyError,
+    CutoffProof, Digest, EpochChain, EpochProof, EvidenceVerifier, Header, Position,
+    VerifiedCertificate, VerifyError,
 };
 
-use super::ProvedFact;
 use super::claim::{Claim, Document, TreeClaim, parse_document};
 use crate::parallel::map_in_parallel;
 
 pub(super) enum Checked {
-    Evidence(ProvedFact),
+    /// Later [`Checked::Headers`] may have to complete it.
+    Evidence(Box<EvidenceVerifier>),
+    Headers(Vec<Header>),
     Cutoff(CutoffProof),
     Leaf {
         position: Position,
@@ -41,10 +42,9 @@ pub(super) fn check_documents(
     let check_claim = |claim| match claim {
         Claim::Evidence(evidence) => {
             let committee = epochs.get_committee(evidence.epoch)?;
-            let Evidence { node_id, kind, epoch, .. } = *evidence;
-            evidence.verify(committee)?;
-            Ok(Checked::Evidence(ProvedFact::BrokenEnclave { node_id, kind, epoch }))
+            Ok(Checked::Evidence(Box::new(evidence.start_verification(committee)?)))
         }
+        Claim::Headers(headers) => Ok(Checked::Headers(headers)),
         Claim::Cutoff(proof) => {
             proof.verify(epochs).map_err(|error| describe_error(&error, "cutoff"))?;
             Ok(Checked::Cutoff(proof))
@@ -117,7 +117,7 @@ fn verify_certificates<'text>(
 ) -> HashMap<&'text str, Result<VerifiedCertificate, VerifyError>> {
     let find_certificate = |document: &Document<'text>| match document.claim {
         Claim::Certified { certificate, .. } => Some(certificate),
-        Claim::Evidence(_) | Claim::Cutoff(_) | Claim::Leaf { .. } => None,
+        Claim::Evidence(_) | Claim::Headers(_) | Claim::Cutoff(_) | Claim::Leaf { .. } => None,
     };
     let mut certificates: Vec<_> =
         documents.iter().flatten().filter_map(find_certificate).collect();

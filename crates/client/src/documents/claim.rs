@@ -22,6 +22,8 @@ pub(super) struct Document<'text> {
 
 pub(super) enum Claim<'text> {
     Evidence(Box<Evidence>),
+    /// Linking headers that the preceding evidence omits.
+    Headers(Vec<Header>),
     Cutoff(CutoffProof),
     /// A line of `nuvale read`, which a later [`TreeClaim::Range`] proves.
     Leaf {
@@ -126,6 +128,9 @@ impl<'text> Fields<'text> {
     fn take_claim(&mut self) -> anyhow::Result<Claim<'text>> {
         if self.kind.is_some() {
             return Ok(Claim::Evidence(Box::new(self.take_evidence()?)));
+        }
+        if let Some(headers) = self.headers.take() {
+            return Ok(Claim::Headers(headers));
         }
         if let Some(time) = self.cutoff.take() {
             return Ok(Claim::Cutoff(CutoffProof {

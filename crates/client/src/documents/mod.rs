@@ -5,6 +5,7 @@ mod check;
 mod claim;
 mod coverage;
 mod cutoffs;
+mod evidence;
 mod groups;
 mod lists;
 mod tally;
@@ -20,6 +21,7 @@ use self::check::{Checked, check_documents};
 use self::claim::TreeClaim;
 pub use self::coverage::{Gap, Omissions};
 pub use self::cutoffs::{CutoffRelation, CutoffTracker};
+use self::evidence::OpenEvidence;
 pub use self::groups::{Line, MAX_DOCUMENT_BYTES, read_document_group};
 use self::lists::ListChecker;
 pub use self::lists::{ListPart, ListWriter};
@@ -60,7 +62,8 @@ pub enum ProvedFact {
     },
 }
 
-/// The result for one document, or for the leaves of one read together with their checkpoint.
+/// The result for one document, for the leaves of one read with their checkpoint, or for the lines of one
+/// piece of evidence.
 pub struct Verdict {
     /// Where the first document starts.
     pub line_number: u64,
@@ -118,6 +121,8 @@ pub fn verify_lines(epochs: &mut EpochChain, lines: &[impl AsRef<[u8]> + Sync]) 
 #[derive(Clone, Default)]
 pub struct FileVerifier {
     open_read: Option<OpenRead>,
+    /// Never together with `open_read`.
+    open_evidence: Option<OpenEvidence>,
     /// Present if the file's lists must be complete, until a line is invalid. That line may be any list's.
     list_checker: Option<ListChecker>,
 }
@@ -135,7 +140,7 @@ struct OpenRead {
 impl FileVerifier {
     /// A verifier that also refuses an incomplete list of a [`ListWriter`].
     pub fn with_list_checks() -> Self {
-        Self { open_read: None, list_checker: Some(ListChecker::default()) }
+        Self { list_checker: Some(ListChecker::default()), ..Self::default() }
     }
 
     /// Call it at the end of the file, in place of [`Self::finish`]. Adds the verdicts on incomplete lists.
@@ -158,8 +163,12 @@ impl FileVerifier {
         self.record_results(group.iter().map(|line| line.number).zip(results))
     }
 
-    /// Call it at the end of the file. Returns the verdict on leaves that no checkpoint follows.
+    /// Call it at the end of the file. Returns the verdict on leaves that no checkpoint follows, or on
+    /// evidence that lacks linking headers.
     pub fn finish(&mut self) -> Option<Verdict> {
+        if let Some(evidence) = self.open_evidence.take() {
+            return Some(evidence.into_verdict());
+        }
         let OpenRead { line_number, leaf_count, .. } = self.open_read.take()?;
         let error = anyhow!(
             "the {leaf_count} consecutive leaves from this line on are not directly followed by \
@@ -199,6 +208,7 @@ impl FileVerifier {
                 }
                 Ok(Checked::Certified { certificate, claim }) => match claim {
                     TreeClaim::Range { proof, .. } => {
+                        verdicts.extend(self.open_evidence.take().map(OpenEvidence::into_verdict));
                         verdicts.push(self.end_read(line_number, certificate, &proof));
                         continue;
                     }
@@ -212,7 +222,18 @@ impl FileVerifier {
                     }
                 },
                 Ok(Checked::Cutoff(proof)) => (Ok(None), Some(ProvedFact::Cutoff(proof.cutoff))),
-                Ok(Checked::Evidence(fact)) => (Ok(None), Some(fact)),
+                Ok(Checked::Evidence(verifier)) => {
+                    verdicts.extend(self.finish());
+                    verdicts.extend(self.start_evidence(line_number, *verifier));
+                    continue;
+                }
+                Ok(Checked::Headers(headers)) => match self.push_headers(&headers) {
+                    Ok(verdict) => {
+                        verdicts.extend(verdict);
+                        continue;
+                    }
+                    Err(error) => (Err(error), None),
+                },
                 Err(error) => (Err(error), None),
             };
             verdicts.extend(self.finish());

@@ -191,6 +191,54 @@ async fn one_node_can_neither_hide_an_entry_nor_forge_evidence() {
 }
 
 #[tokio::test]
+async fn omitted_headers_decide_whether_two_votes_are_evidence() {
+    use nuvale_types::{BlockId, Digest, Epoch, Evidence, EvidenceKind, Height, Statement};
+
+    let mock = MockCluster::start().await;
+    let client = mock.build_client();
+    let mut blocks = Vec::new();
+    for sequence in 0..6 {
+        mock.lock_ledger().commit_entries(STREAM, &build_payloads("entry", 1));
+        let receipt = client.get_receipt(STREAM.stream_id, sequence).await.unwrap().unwrap();
+        blocks.push(receipt.certificate.header.compute_id());
+    }
+    let (lower, higher, committee) = (blocks[0], blocks[5], mock.cluster.get_committee());
+    let fork = BlockId { digest: Digest::ZERO, ..lower };
+    let unlinked = BlockId { height: Height(u64::MAX), ..higher };
+    for (pair, is_conflict) in
+        [([lower, higher], false), ([fork, unlinked], false), ([fork, higher], true)]
+    {
+        let (node_id, kind) = (nuvale_types::NodeId(2), EvidenceKind::ConflictingVotes);
+        let [first, second] = pair.map(|block| {
+            nuvale_types::fixtures::sign_statement(&committee, node_id, Statement::Vote(block))
+        });
+        let listed = Box::new(Evidence {
+            node_id,
+            kind,
+            epoch: Epoch(0),
+            first,
+            second,
+            headers: Vec::new(),
+        });
+        mock.set_behavior(0, Behavior::ListEvidence(listed));
+        // The answer of node 0 is then part of every quorum.
+        mock.set_behavior(3, Behavior::IgnoreEvidenceRequests);
+        let evidence = client.get_evidence().await.unwrap();
+        assert_eq!(evidence.len(), usize::from(is_conflict), "{pair:?}");
+        let Some(evidence) = evidence.first() else { continue };
+        let (mut reader, mut lines) = (client.read_evidence_lines(evidence), Vec::new());
+        while let Some(line) = reader.read_line().await.unwrap() {
+            lines.push(line);
+        }
+        let count_valid = |lines: &[Vec<u8>]| {
+            let mut epochs = nuvale_types::EpochChain::clone(&mock.cluster.get_epochs());
+            nuvale_client::verify_lines(&mut epochs, lines).iter().flatten().count()
+        };
+        assert_eq!([&lines[..], &lines[..5], &lines[1..]].map(count_valid), [6, 0, 0]);
+    }
+}
+
+#[tokio::test]
 async fn wrong_key_role_or_node_is_named() {
     let mock = MockCluster::start().await;
     let build_client = |key| Client::new(mock.cluster.clone(), key, ClientOptions::default());

@@ -103,11 +103,18 @@ impl Admin {
         }
     }
 
-    pub fn get_evidence(&self) -> proto::GetEvidenceResponse {
+    pub fn get_evidence(
+        &self,
+        call: &Call,
+        request: &proto::GetEvidenceRequest,
+    ) -> proto::GetEvidenceResponse {
+        let version = call.served.ledger.get_epochs().current().format_version();
+        let hides_distant =
+            !request.accepts_omitted_headers && version.hides_distant_evidence_from_old_clients();
         let stored = self.evidence.list_evidence();
-        proto::GetEvidenceResponse {
-            evidence: stored.iter().map(|evidence| encode(&**evidence).into()).collect(),
-        }
+        let listed =
+            stored.iter().filter(|evidence| !(hides_distant && evidence.has_omitted_headers()));
+        proto::GetEvidenceResponse { evidence: listed.map(|it| encode(&**it).into()).collect() }
     }
 
     pub fn submit_evidence(

@@ -6,6 +6,7 @@ mod authentication;
 mod call;
 mod challenge;
 mod connection;
+mod evidence;
 mod framed;
 mod framed_reads;
 mod grpc;
@@ -185,8 +186,16 @@ impl Ledger for Service {
         &self,
         request: Request<GetEvidenceRequest>,
     ) -> Reply<GetEvidenceResponse> {
-        let _call = <Call>::start(&self.served, &request)?;
-        Ok(Response::new(self.admin.get_evidence()))
+        let call = Call::start(&self.served, &request)?;
+        Ok(Response::new(self.admin.get_evidence(&call, request.get_ref())))
+    }
+
+    async fn read_headers(
+        &self,
+        request: Request<ReadHeadersRequest>,
+    ) -> Reply<ReadHeadersResponse> {
+        let call = Call::start(&self.served, &request)?;
+        Ok(Response::new(evidence::read_headers(call, request.into_inner()).await?))
     }
 
     async fn submit_evidence(

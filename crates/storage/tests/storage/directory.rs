@@ -80,6 +80,23 @@ fn build_evidence(node_id: u16, view: u64) -> VerifiedEvidence {
 }
 
 #[test]
+fn evidence_with_omitted_headers_is_kept_until_a_complete_proof_supersedes_it() {
+    let (directory, committee, complete) =
+        (tempdir().unwrap(), build_genesis(), build_evidence(0, 1));
+    let higher = BlockId { view: View(1), height: Height(5000), digest: Digest::ZERO };
+    let second = sign_statement(&committee, NodeId(0), Statement::Vote(higher));
+    let verifier = Evidence { second, ..Evidence::clone(&complete) }.start_verification(&committee);
+    let distant = verifier.unwrap().finish_stored().unwrap();
+    let open_store = || TestNode::open(directory.path(), build_options()).storage.evidence;
+    for (inserted, is_new, expected) in
+        [(&distant, true, &distant), (&complete, true, &complete), (&distant, false, &complete)]
+    {
+        assert_eq!(open_store().insert(inserted).unwrap(), is_new);
+        assert_eq!(open_store().list(), std::slice::from_ref(expected));
+    }
+}
+
+#[test]
 fn evidence_is_stored_once_and_a_damaged_file_affects_no_other() {
     let directory = tempdir().unwrap();
     let evidence = [build_evidence(0, 1), build_evidence(1, 1), build_evidence(1, 2)];

@@ -85,3 +85,32 @@ fn evidence_cannot_name_another_node() {
         assert!(forgery.verify(&COMMITTEE).is_err());
     }
 }
+
+#[test]
+fn omitted_headers_must_all_follow_from_the_highest_down() {
+    let chain = build_chain(3000, 1);
+    let [fork, ancestor, higher] =
+        [build_chain(1, 0)[0], chain[0], chain[2999]].map(|header| Vote(header.compute_id()));
+    for (lower, is_fork) in [(fork, true), (ancestor, false)] {
+        let [first, second] = [lower, higher].map(|it| sign_statement(&COMMITTEE, NodeId(2), it));
+        let pair = Evidence { first, second, headers: chain[2990..].to_vec(), ..build_evidence() };
+        assert!(pair.clone().verify(&COMMITTEE).is_err());
+        let mut verifier = pair.start_verification(&COMMITTEE).unwrap();
+        let check_log = |lowest: usize, highest: usize| {
+            verifier.clone().finish_with_log(&chain[lowest], &chain[highest]).is_ok()
+        };
+        assert_eq!(
+            [check_log(1, 2989), check_log(2, 2989), check_log(1, 2988)],
+            [is_fork, false, false]
+        );
+        for invalid in [&[][..], &chain[2980..2989], &chain[2980..2991], &chain[1..2990]] {
+            assert!(verifier.push_headers(invalid).is_err());
+        }
+        for headers in chain[1..2990].rchunks(1024) {
+            assert!(verifier.clone().finish_verification().is_err());
+            verifier.push_headers(headers).unwrap();
+        }
+        assert!(verifier.push_headers(&chain[..1]).is_err());
+        assert_eq!(verifier.finish_verification().is_ok(), is_fork);
+    }
+}

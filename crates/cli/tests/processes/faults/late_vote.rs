@@ -1,16 +1,20 @@
-//! P5: two conflicting votes become evidence, although a crash or a flood separates them.
+//! P5: two conflicting votes become evidence, although a crash, a flood or many heights separate them.
 
+use std::time::Duration;
+
+use nuvale_client::{Client, ClientOptions, Cluster, StreamId, StreamOptions, read_key_file};
 use nuvale_consensus::{Message, Vote};
 use nuvale_testkit::faults::MessageSigner;
 use nuvale_types::{
-    BlockId, Digest, EvidenceKind, Header, Height, Signature, SignedStatement, Statement, View,
+    BlockId, Digest, EvidenceKind, Header, Height, MemberId, Signature, SignedStatement, Statement,
+    View,
 };
 
 use super::evidence::{ExpectedEvidence, check_offline_verification};
 use crate::arbitrary_input::peers::{
     encode_message, send_and_await_answer, start_without_one_node,
 };
-use crate::support::TestCluster;
+use crate::support::{TestCluster, wait_until};
 
 fn build_vote(block: BlockId) -> Message {
     let (signature, proposal_signature) = (Signature::ZERO, Signature::ZERO);
@@ -90,4 +94,56 @@ async fn a_vote_that_arrives_while_its_sender_is_paused_becomes_evidence() {
     assert!(send_and_await_answer(&cluster.get_genesis().nodes[0], &signer, &bytes).await);
     let expected = [(signer.node_id, EvidenceKind::ConflictingVotes)];
     ExpectedEvidence::from_required(&expected).wait_for_evidence(&cluster).await;
+}
+
+#[tokio::test]
+async fn votes_that_are_over_1024_heights_apart_become_a_proof_of_several_lines() {
+    let (cluster, signer) = start_without_one_node().await;
+    let key = read_key_file(cluster.get_directory().get_member_key_file(MemberId(1))).unwrap();
+    let options = ClientOptions { timeout: Duration::from_secs(60), ..ClientOptions::default() };
+    let client =
+        Client::new(Cluster::open(cluster.resolve_path("cluster.toml")).unwrap(), key, options);
+    let writer = client.open_stream(StreamId(0), StreamOptions::default()).await.unwrap();
+    let append_entry =
+        async || writer.append("entry".into()).await.unwrap().certificate().header.compute_id();
+    let (mut lower, mut higher) = (append_entry().await, append_entry().await);
+    while higher.height.0 < lower.height.0 + 1100 {
+        higher = append_entry().await;
+        // Both votes must be of one view.
+        if higher.view != lower.view {
+            lower = higher;
+        }
+    }
+    append_entry().await;
+    let fork = BlockId { digest: Digest::ZERO, ..lower };
+    send_messages(&cluster, 0, &signer, vec![build_vote(higher)]).await;
+    send_messages(&cluster, 1, &signer, vec![build_vote(fork)]).await;
+
+    let read_lines = async |options: &str| {
+        let mut lines = Vec::new();
+        let has_lines = async || {
+            let arguments = format!("evidence --timeout 60s {options}");
+            lines = cluster.invoke_as_auditor(&arguments).read_json().await;
+            !lines.is_empty()
+        };
+        wait_until("the evidence is printed", has_lines).await;
+        lines
+    };
+    for node_id in cluster.list_running_nodes() {
+        cluster.verify_lines(&read_lines(&format!("--node {node_id}")).await).await;
+    }
+    let lines = read_lines("").await;
+    cluster.verify_lines(&lines).await;
+    let header_counts = lines.iter().map(|line| line["headers"].as_array().unwrap().len() as u64);
+    assert_eq!(header_counts.sum::<u64>(), higher.height.0 - lower.height.0);
+
+    let mut altered = lines.clone();
+    altered[1]["headers"][0]["timestamp_ms"] = 1.into();
+    let without_line = |index| [&lines[..index], &lines[index + 1..]].concat();
+    for invalid in
+        [0, 1, lines.len() - 1].map(without_line).into_iter().chain([altered, lines[..1].to_vec()])
+    {
+        let input: String = invalid.iter().map(|line| format!("{line}\n")).collect();
+        cluster.invoke_as_auditor("verify -").with_input(input).run().await.expect_exit_code(1);
+    }
 }

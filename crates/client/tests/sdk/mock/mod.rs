@@ -14,7 +14,7 @@ use nuvale_api::proto::ledger_server::LedgerServer;
 use nuvale_api::tls::build_server_config;
 use nuvale_client::{Client, ClientOptions, Cluster};
 use nuvale_types::fixtures::{build_configuration, derive_host_key, derive_member_key};
-use nuvale_types::{Configuration, MemberId, NodeId, PublicKey, StreamId, StreamKey};
+use nuvale_types::{Configuration, Evidence, MemberId, NodeId, PublicKey, StreamId, StreamKey};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, mpsc};
@@ -54,6 +54,8 @@ pub enum Behavior {
     /// Ignores `with_earliest_certificates`.
     PostdateReceipts,
     IgnoreEvidenceRequests,
+    /// Lists this evidence without checking it.
+    ListEvidence(Box<Evidence>),
     /// Sends one leaf or entry per page.
     ShortenPages,
     /// Sends one entry per page, and none in every eighth.

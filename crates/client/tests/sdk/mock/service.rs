@@ -9,10 +9,10 @@ use futures::stream::BoxStream;
 use nuvale_api::encode_hashes;
 use nuvale_api::proto::ledger_server::Ledger;
 use nuvale_api::proto::*;
-use nuvale_types::encoding::encode;
+use nuvale_types::encoding::{decode, encode};
 use nuvale_types::fixtures::derive_host_key;
 use nuvale_types::merkle::{SubtreeSource, prove_consistency, prove_inclusion};
-use nuvale_types::{BlockTime, Cutoff, Submission};
+use nuvale_types::{Block, BlockTime, Cutoff, Submission};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tonic::{Request, Response, Status, Streaming};
@@ -311,8 +311,24 @@ impl Ledger for MockService {
             std::future::pending::<()>().await;
         }
         let is_corrupt = matches!(self.get_behavior(), Behavior::Corrupt);
-        let evidence = is_corrupt.then(|| "forged".into()).into_iter().collect();
+        let mut evidence: Vec<_> = is_corrupt.then(|| "forged".into()).into_iter().collect();
+        if let Behavior::ListEvidence(listed) = self.get_behavior() {
+            evidence.push(encode(&listed).into());
+        }
         Ok(Response::new(GetEvidenceResponse { evidence }))
+    }
+
+    /// Returns one header per page.
+    async fn read_headers(
+        &self,
+        request: Request<ReadHeadersRequest>,
+    ) -> Answer<ReadHeadersResponse> {
+        let ReadHeadersRequest { epoch, max_height: from_height, .. } = request.into_inner();
+        let request = ReadBlocksRequest { epoch, from_height, max_block_count: 1 };
+        let page = self.get_ledger()?.lock().read_blocks(request);
+        let find_header = |full: &FullBlock| decode::<Block>(&full.block).unwrap().header;
+        let headers = Vec::from_iter(page.blocks.first().map(find_header));
+        Ok(Response::new(ReadHeadersResponse { headers: encode(&headers).into() }))
     }
 
     async fn get_status(&self, _: Request<GetStatusRequest>) -> Answer<GetStatusResponse> {
