@@ -1,5 +1,7 @@
 # Disaster recovery
 
+[unproved-tail.md](unproved-tail.md) has replaced the switches that this record describes, and its check of block times is gone.
+
 ## Problem
 
 Seven nodes in three sites need five to commit. If the 3-node site is destroyed with its disks, the four

@@ -24,7 +24,8 @@ a pending change with too few voters, an undecided fork, a receipt that the chai
 ## Options
 
 The model is `crates/model/src/recovery_tail.rs`: five nodes, one change, and any number of lost counters and undeclared restores of logs. The chosen rule
-holds in 3,671,280 states for a replacement, and in 913,752 for a removal. Each rejected rule below is a mutation that fails.
+holds in 3,671,280 states for a replacement, and in 913,752 for a removal. Each rejected rule below is a mutation that fails. The real planner
+ran on all 1,924 mixes of old logs and missing counters at 4 and 7 nodes: 658 give a plan without the mark, 1,078 a mark without a loss, and 188 a mark and a loss.
 
 ### Which logs without a counter count
 

@@ -141,7 +141,15 @@ def test_version_1_output_verifies_only_unaltered(name: str) -> None:
 
 
 @pytest.mark.parametrize(
-    "name", ["receipt", "version_2_receipt", "evidence", "epoch_proof", "recovery_proof"]
+    "name",
+    [
+        "receipt",
+        "version_2_receipt",
+        "evidence",
+        "epoch_proof",
+        "recovery_proof",
+        "unproved_recovery_proof",
+    ],
 )
 def test_published_vector_verifies_only_unaltered(name: str) -> None:
     vectors = json.loads((REPOSITORY / "crates/types/tests/vectors.json").read_text())
