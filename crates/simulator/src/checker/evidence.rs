@@ -162,9 +162,11 @@ impl Checker {
                 headers.extend(header.as_deref().map(|header| (header.compute_digest(), *header)));
             }
         }
-        let committed = hosts.iter().take(1).flat_map(|host| host.iter_committed_headers());
-        let committed: BTreeMap<_, _> =
-            committed.map(|header| (header.compute_digest(), header)).collect();
+        // Hosts can commit different numbers of empty blocks at the end of an epoch.
+        let logged = hosts.iter().flat_map(|host| host.iter_committed_headers());
+        let distinct = BTreeMap::from_iter(logged.map(|it| ((it.epoch, it.height, it.view), it)));
+        let committed =
+            BTreeMap::from_iter(distinct.into_values().map(|it| (it.compute_digest(), it)));
         headers.extend(&committed);
         for ((epoch, signer_id), statements) in statements {
             for kind in find_conflict_kinds(epoch, &statements, &headers, &committed) {
