@@ -146,7 +146,11 @@ impl CopyCheck {
             }
             let count = sizes.len();
             return match sizes.into_iter().max().filter(|_| count == quorum) {
-                Some(size) => Ok((Committee::clone(&committee), size)),
+                Some(size) => {
+                    // C9: only removed nodes may have the last entries of the previous epoch so far.
+                    let size = size.max(committee.genesis_block().checkpoint.size);
+                    Ok((Committee::clone(&committee), size))
+                }
                 None => Err(Error::IncompleteCopy(format!(
                     "{count} of the other nodes vote, expected a quorum of {quorum}{failures}"
                 ))),

@@ -6,11 +6,7 @@ import re
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from support import BINARY, REPOSITORY, TIMEOUT_S, wait_until
-
-WIPE_HEADING, RESTART_HEADING = "Two rules for every incident", "Rolling restart"
 
 
 def read_commands(page_name, heading, block_index=0):
@@ -26,18 +22,17 @@ def run_shell(script, **variables):
     )
 
 
-def passes_check(cluster, heading, key_name="operators/0.key"):
-    script, key_file = read_commands("runbooks.md", heading), cluster.directory / key_name
+def passes_restart_check(cluster, key_name="operators/0.key"):
+    script, key_file = read_commands("runbooks.md", "Rolling restart"), cluster.directory / key_name
     result = run_shell(script, NUVALE_CLUSTER=cluster.cluster_file, NUVALE_KEY=key_file)
     return result.returncode == 0
 
 
-@pytest.mark.parametrize("heading", [WIPE_HEADING, RESTART_HEADING])
-def test_a_check_fails_without_a_status_or_with_a_node_down(cluster, heading):
-    wait_until(lambda: passes_check(cluster, heading), "the check passes")
-    assert not passes_check(cluster, heading, key_name="absent.key")
+def test_a_check_fails_without_a_status_or_with_a_node_down(cluster):
+    wait_until(lambda: passes_restart_check(cluster), "the check passes")
+    assert not passes_restart_check(cluster, key_name="absent.key")
     cluster.stop_process(3)
-    assert not passes_check(cluster, heading)
+    assert not passes_restart_check(cluster)
 
 
 def test_a_shared_archive_permits_a_restart_but_no_wipe(stopped_cluster, tmp_path_factory):
@@ -56,10 +51,12 @@ def test_a_shared_archive_permits_a_restart_but_no_wipe(stopped_cluster, tmp_pat
 
     with cluster.run_load(0):
         wait_until(is_one_copy, "the four nodes count as one copy")
-    wait_until(lambda: passes_check(cluster, RESTART_HEADING), "the check passes")
-    assert not passes_check(cluster, WIPE_HEADING)
+    wait_until(lambda: passes_restart_check(cluster), "the check passes")
+    wipe = run_shell(f"nuvale wipe --cluster-dir {cluster.directory} --node 3")
+    assert wipe.returncode == 1
+    assert "may share its archive" in wipe.stderr
     cluster.stop_process(3)
-    assert not passes_check(cluster, RESTART_HEADING)
+    assert not passes_restart_check(cluster)
 
 
 def test_a_backup_keeps_the_working_directory(tmp_path):

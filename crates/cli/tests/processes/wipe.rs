@@ -53,7 +53,7 @@ async fn every_node_is_wiped_in_turn_under_load_with_only_its_host_key() {
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     assert!(kept_paths.iter().all(|path| path.exists()));
     receipts.extend(cluster.append_lines(3, "after the wipes").await);
-    let entries = cluster.invoke_as_member(3, "read --stream 0").read_json().await;
+    let entries = cluster.invoke_as_member(3, "list --stream 0").read_json().await;
     assert!(
         entries
             .iter()
@@ -145,12 +145,12 @@ async fn the_command_and_the_node_finish_an_interrupted_wipe() {
 
 #[tokio::test]
 async fn the_directory_of_another_ledger_is_not_wiped() {
-    let (cluster, mut other) = (TestCluster::start(4).await, TestCluster::start(1).await);
+    let (cluster, mut other) = (TestCluster::start(4).await, TestCluster::start(4).await);
     other.kill_all_nodes();
     let state_directory = other.get_directory().path().join("nodes");
     let wipe = invoke_wipe(&cluster, NodeId(0), "60s").with_path("--state-dir", &state_directory);
     wipe.expect_error(2, "holds ledger").await;
-    let wipe = invoke_wipe(&cluster, NODE, "60s").with_path("--state-dir", &state_directory);
+    let wipe = invoke_wipe(&cluster, NODE, "60s").with_path("--state-dir", "absent");
     wipe.expect_error(2, "is no directory").await;
 }
 

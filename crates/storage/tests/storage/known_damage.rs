@@ -345,7 +345,7 @@ fn a_verification_reads_only_new_segments_until_the_node_finds_damage() {
     node.commit(node.get_missing(&history));
     assert!((full_bytes / 5..full_bytes * 2 / 3).contains(&run_pass(&node)));
 
-    overwrite_bytes(&get_segment_path(directory.path(), 1), 5000, &[0; 100]);
+    overwrite_bytes(&get_segment_path(directory.path(), 1), 0, &[0; 60_000]);
     read_all_leaves(&node.storage.ledger).unwrap_err();
     wait_until("the damage is repaired", || {
         node.repair_from(&history);

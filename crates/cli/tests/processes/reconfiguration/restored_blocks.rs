@@ -24,7 +24,7 @@ async fn a_holder_that_stops_during_the_transfer_of_restored_blocks_is_not_remov
     wait_for_complete_copies(&cluster, &[0, 1, 5, 6]).await;
     cluster.prepare_change("--replace 4=6").await;
     let submit = cluster.invoke_as_operator("configuration submit --timeout 10s change.json");
-    submit.expect_error(1, "node 4 may hold lost entries").await;
+    submit.expect_error(1, "lacks lost entries that node 4 may hold").await;
 }
 
 #[tokio::test]

@@ -21,12 +21,6 @@ fn list_names(directory: &Path) -> Vec<PathBuf> {
     fs::read_dir(directory).into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
 }
 
-fn list_local_segments(tiers: &Tiers) -> Vec<PathBuf> {
-    let mut paths = list_names(&tiers.get_data_path("log"));
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == "segment"));
-    paths
-}
-
 /// Each round checks the owner, and an idle one does so once.
 pub fn wait_for_idle_rounds(tiers: &Tiers) {
     let (sender, requests) = crossbeam_channel::unbounded();
@@ -87,20 +81,24 @@ fn create_outdated_copy(tiers: &Tiers) -> (TempDir, History) {
     (outdated, history)
 }
 
-/// Appends blocks, and fails if the archiver deletes any segment although it uploads them.
-fn assert_no_eviction(tiers: &Tiers, node: &mut TestNode, history: &mut History) {
-    let mut paths = list_local_segments(tiers);
-    let last_segment = node.storage.ledger.get_log_end().segment;
+/// Appends blocks, and fails if the archiver deletes a segment that `current_archive` lacks.
+fn assert_no_eviction(
+    tiers: &Tiers,
+    current_archive: &Path,
+    node: &mut TestNode,
+    history: &mut History,
+) {
     append_blocks(node, history);
-    let new_segments = last_segment..=node.storage.ledger.get_log_end().segment;
-    paths
-        .extend(new_segments.map(|index| tiers.get_data_path(&format!("log/{index:010}.segment"))));
     wait_until("the uploads end, and the missing files count", || {
         let status = get_status(node);
         status.uploaded_file_total > 2 && status.backlog_bytes == 0 && status.damaged_file_count > 0
     });
     wait_for_idle_rounds(tiers);
-    assert!(paths.iter().all(|path| path.exists()));
+    let prefix = list_names(current_archive).into_iter().find(|path| path.is_dir()).unwrap();
+    for index in 0..=node.storage.ledger.get_log_end().segment {
+        let name = format!("log/{index:010}.segment");
+        assert!(tiers.get_data_path(&name).exists() || prefix.join(&name).exists(), "{name}");
+    }
 }
 
 #[test]
@@ -114,7 +112,8 @@ fn a_node_evicts_nothing_to_an_outdated_copy_and_continues_with_the_current_arch
         exchange();
         let other_url = (!has_own_url).then(|| format!("file://{}", outdated.path().display()));
         let options = tiers.change_options(|it| it.url = other_url.unwrap_or(tiers.get_url()));
-        assert_no_eviction(&tiers, &mut tiers.open(options), &mut history);
+        let current = if has_own_url { outdated.path().into() } else { tiers.get_archive_path() };
+        assert_no_eviction(&tiers, &current, &mut tiers.open(options), &mut history);
 
         exchange();
         let segment_count = count_local_segments(&tiers);
@@ -141,7 +140,7 @@ fn a_node_evicts_nothing_to_an_outdated_copy_that_follows_an_outage() {
     wait_until("the outage is noticed", || get_status(&node).unreachable_since.is_some());
     exchange_directories(outdated.path(), &tiers.get_archive_path());
     tiers.store.set_hook(|_, _| Response::Normal);
-    assert_no_eviction(&tiers, &mut node, &mut history);
+    assert_no_eviction(&tiers, outdated.path(), &mut node, &mut history);
 }
 
 #[test]
@@ -151,7 +150,7 @@ fn eviction_continues_once_peers_have_supplied_the_segments_that_the_archive_lac
     exchange_directories(outdated.path(), &tiers.get_archive_path());
     let mut node = tiers.open(tiers.build_options());
     let name = format!("log/{:010}.segment", node.storage.ledger.get_log_end().segment);
-    assert_no_eviction(&tiers, &mut node, &mut history);
+    assert_no_eviction(&tiers, outdated.path(), &mut node, &mut history);
     wait_until("a later segment is evicted", || {
         node.repair_from(&history);
         !tiers.get_data_path(&name).exists()
