@@ -78,7 +78,8 @@ impl BatchRequests {
     /// Each offer causes at most one request, and waits while an earlier one for its batch is open.
     pub fn request_offered_batches(&mut self, pool: &Pool, environment: &mut Environment) {
         let is_missing = |digest: &Digest| pool.find_batch(digest).is_none();
-        if self.link.is_saturated(environment.now()) {
+        let has_missing_offer = self.offers.iter().any(|(_, digest)| is_missing(digest));
+        if has_missing_offer && self.link.defer_fetch(environment.now()) {
             return;
         }
         let mut requests = BTreeMap::<NodeId, Vec<Digest>>::new();

@@ -99,7 +99,7 @@ impl Fetcher {
             }
             let mut batches = Vec::new();
             if let Missing::BatchesOf(key) = item {
-                if !requests.link.is_saturated(now) {
+                if !requests.link.defer_fetch(now) {
                     batches = list_unrequested_batches(key, chain, pool, requests);
                 }
                 if batches.is_empty() {

@@ -37,6 +37,8 @@ const FIRST_PROBE_DELAY: Duration = Duration::from_millis(5);
 const PADDING_DIVISOR: usize = 8;
 const MIN_PADDING_BYTES: usize = 4 << 10;
 const MAX_PADDING_BYTES: usize = 1 << 20;
+/// A longer probe waits until the saturation defers a fetch. It would otherwise only delay live traffic.
+const MAX_UNNEEDED_PADDING_BYTES: usize = 128 << 10;
 /// The rate at which a node sends padding to one peer.
 const PADDING_BYTES_PER_SECOND: f64 = 4e6;
 /// How many peers get each unpadded probe.
@@ -80,6 +82,8 @@ pub(crate) struct InboundLink {
     period: Option<SaturatedPeriod>,
     probes: VecDeque<Probe>,
     probe_count: usize,
+    /// Since the last padded probe.
+    has_deferred_fetch: bool,
     /// When the latest answered probe was sent.
     echoed_at: Timestamp,
     /// When each peer may get padding again.
@@ -151,6 +155,12 @@ impl InboundLink {
         now < self.saturated_until || self.stall.is_some()
     }
 
+    /// Like [`Self::is_saturated`], for a caller that then defers a fetch.
+    pub fn defer_fetch(&mut self, now: Timestamp) -> bool {
+        self.has_deferred_fetch |= self.is_saturated(now);
+        self.is_saturated(now)
+    }
+
     pub fn get_saturated_duration(&self, now: Timestamp) -> Duration {
         let period = self.period.filter(|_| self.is_saturated(now));
         period.map_or(Duration::ZERO, |period| now - period.started_at)
@@ -180,9 +190,12 @@ impl InboundLink {
             probe_at: now + FIRST_PROBE_DELAY,
             backlog_bytes: 0,
         });
-        if environment.timers.is_due(Timer::Fetch, period.probe_at) {
+        let bytes = period.backlog_bytes / PADDING_DIVISOR;
+        if environment.timers.is_due(Timer::Fetch, period.probe_at)
+            && (std::mem::take(&mut self.has_deferred_fetch) || bytes <= MAX_UNNEEDED_PADDING_BYTES)
+        {
             period.probe_at = now + (now - period.started_at);
-            let bytes = std::mem::take(&mut period.backlog_bytes) / PADDING_DIVISOR;
+            period.backlog_bytes = 0;
             self.send_probes(1, bytes.clamp(MIN_PADDING_BYTES, MAX_PADDING_BYTES), environment);
         }
     }
@@ -205,8 +218,13 @@ impl InboundLink {
 
     /// The peers take turns. A response would wait behind its sender's backlog.
     fn send_probes(&mut self, count: usize, padding_bytes: usize, environment: &mut Environment) {
-        let peers: Vec<_> =
+        let mut peers: Vec<_> =
             environment.peers.iter().filter(|peer| !self.backlogged_peers.contains(peer)).collect();
+        // The intervals of padded probes double, so each one that a silent peer gets doubles the wait.
+        let is_answering = |peer: &NodeId| self.probes.iter().all(|open| open.peer != *peer);
+        if padding_bytes > 0 && peers.iter().any(is_answering) {
+            peers.retain(is_answering);
+        }
         for _ in 0..count.min(peers.len()) {
             let (peer, sent_at) = (peers[self.probe_count % peers.len()], environment.now());
             self.probe_count += 1;
