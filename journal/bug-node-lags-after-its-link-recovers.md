@@ -4,12 +4,12 @@
 
 **How it showed:** In 8 of 8 simulated runs, the lag exceeded 3 entries for 15% to 55% of the last 3 s. It reached at most 63 entries, or 250 ms.
 
-**Cause:** Not traced. The padding of the link's probes is the likely one.
+**Cause:** The padding of the link's probes, which the node requested although it lacked no batch.
 
-**Fix:** None.
+**Fix:** A long probe [waits until a fetch is deferred](catch-up.md#which-probes-are-sent).
 
 **Failed attempts:** None recorded.
 
 **Cost:** Not measured.
 
-**Test:** `known_issue_a_node_whose_link_is_twice_as_fast_as_the_appends_never_lags` is expected to fail.
+**Test:** `a_node_whose_link_is_slower_than_the_appends_stores_what_it_receives` now bounds every sample of the lag.

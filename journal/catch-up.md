@@ -203,6 +203,15 @@ One run each.
 Only the last reaches 70%. Its prototype searched the pool from the simulator's host, which the append stage of a real node cannot do,
 because another thread owns the pool. It needs an index of every peer's submissions, on the path of each healthy append, and was not adopted.
 
+### Which probes are sent
+
+One byte less in the clock announcements made two scripted tests fail, and a dummy byte made them pass again. Both had depended on the phase of the padded probes.
+
+| Cause | Change | Result |
+|---|---|---|
+| A node that followed 2 MB/s on a link of 4 MB/s counted as saturated, and requested 879 kB of padding, although it lacked nothing | A probe above 128 KiB waits until a fetch is deferred | Its highest lag fell from 55 entries to at most 3 |
+| After a transfer, two consecutive probes went to the two silent peers, and the next was due 1.3 s later. Padding passed for saturation for 5 s | A padded probe goes to a peer without an open one, if there is any | With the first change in place, 1 of 60 runs with delays around 30 ms misses the target, where 2 did. That is too few to show a gain beyond the traced run |
+
 ### Padding during catch-up
 
 A node was 6 MB behind at 1 MB/s, and two peers sent padding. At 20% of the link's rate, the node stored as little as 62% of all carried bytes.

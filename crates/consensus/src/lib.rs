@@ -48,8 +48,6 @@ pub use replica::{Replica, ReplicaOptions};
 pub use settings::{HeightWindows, Settings, SettingsOverrides, VoteRouting};
 pub use state_machine::{StateMachine, TestSwitch};
 pub use status::{NodeState, Status};
-#[allow(unused_imports)]
-use time::clock;
 pub use time::{ClockAnnouncement, ClockOffsets, MAX_CLOCK_OFFSET_MS};
 pub use transfer::{
     BlockPage, Page, PageBatch, PageBlock, PageContent, PageRequest, Transfer, TransferGoal,

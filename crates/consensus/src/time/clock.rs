@@ -1,7 +1,7 @@
 //! B1: the time for headers. Nodes that hear the same clocks agree on it, and `f` wrong clocks do not
 //! disturb it. No timer reads it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,9 +24,6 @@ pub const MAX_CLOCK_OFFSET_MS: u64 = 500;
 /// How many milliseconds each known voter's clock is ahead of their median.
 pub type ClockOffsets = Arc<BTreeMap<NodeId, i64>>;
 
-/// B6: the highest time that each node has announced or proposed, in milliseconds since 1970.
-pub(crate) type NodeTimes = BTreeMap<NodeId, u64>;
-
 /// B1: the sender's clock is the sum of `monotonic_ms` and `offset_ms`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ClockAnnouncement {
@@ -45,7 +42,6 @@ pub(crate) struct ClusterClock {
     /// From when this node last knew `2f + 1` clocks.
     adopted_offset_ms: Option<i64>,
     offsets_from_median: ClockOffsets,
-    highest_times_ms: NodeTimes,
     announce_at: Timestamp,
 }
 
@@ -86,22 +82,6 @@ impl ClusterClock {
     /// Whether the time rests on more than this node's own clock.
     pub fn is_synchronized(&self) -> bool {
         self.adopted_offset_ms.is_some()
-    }
-
-    #[allow(dead_code)]
-    pub fn record_time(&mut self, node_id: NodeId, time_ms: u64, _: Timestamp) {
-        self.highest_times_ms.insert(node_id, time_ms);
-    }
-
-    #[allow(dead_code)]
-    pub fn list_highest_times(&self) -> NodeTimes {
-        self.highest_times_ms.clone()
-    }
-
-    #[allow(dead_code)]
-    pub fn list_ahead_nodes(&self, now: Timestamp) -> BTreeSet<NodeId> {
-        let max_ms = self.get_time_ms(now) + 4_000;
-        self.highest_times_ms.iter().filter(|it| *it.1 > max_ms).map(|it| *it.0).collect()
     }
 
     pub fn get_offsets(&self) -> ClockOffsets {

@@ -3,7 +3,7 @@
 //! cost time but cannot change a complete time range. That rests on T2, which `nuvale_execution` checks.
 
 mod anchor_watch;
-pub(crate) mod clock;
+mod clock;
 mod closing;
 mod header_times;
 

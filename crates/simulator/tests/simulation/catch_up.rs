@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use nuvale_consensus::{BlockPage, Envelope, Message, PageContent};
 use nuvale_simulator::{Change, HostIndex, Packet, Scenario, Simulation, Violation};
-use nuvale_test_support::expect_failure;
 use nuvale_types::{BlockId, Digest, Epoch, Height, View};
 
 /// More than the pipeline window, so that only pages of committed blocks help.
@@ -204,17 +203,8 @@ fn measure_lags_after_slow_link() -> Result<Vec<u64>, Violation> {
 #[test]
 fn a_node_whose_link_is_slower_than_the_appends_stores_what_it_receives() -> Result<(), Violation> {
     let lags = measure_lags_after_slow_link()?;
-    // The link stalls about every 3 s, so a single sample would depend on the phase.
-    assert!(4 * lags.iter().filter(|lag| **lag <= 3).count() >= 3 * lags.len(), "{lags:?}");
-    // The lag is at most 3 entries for 0.5 s without interruption, and never exceeds 0.4 s of appends.
-    assert!(lags.split(|lag| *lag > 3).any(|samples| samples.len() >= 125), "{lags:?}");
-    assert!(lags.iter().all(|lag| *lag <= 100), "{lags:?}");
+    assert!(lags.iter().all(|lag| *lag <= 3), "{lags:?}");
     Ok(())
-}
-
-#[test]
-fn known_issue_a_node_whose_link_is_twice_as_fast_as_the_appends_never_lags() {
-    expect_failure(measure_lags_after_slow_link().unwrap().iter().all(|lag| *lag <= 3));
 }
 
 #[test]
