@@ -16,6 +16,7 @@ def test_responses_match_the_description(gateway, stream_id):
         path = template.removeprefix("/v1").format(stream_id=stream_id, sequence=0)
         for method in operations.keys() - {"parameters"}:
             query = "?first_sequence=0" if method == "put" and path.endswith("entries") else ""
+            query += "?time=2020-01-01" * (path == "/cutoff")
             body = {"put": b"entry", "post": receipt}.get(method)
             headers = {"Content-Type": "application/x-ndjson"}
             response = gateway.send_request(method.upper(), path + query, body, headers)

@@ -76,10 +76,13 @@ def test_a_range_with_an_uncommitted_entry_is_refused(cluster: LocalCluster) -> 
             for command in ("export", "read", "list")
         ]
         pinned = run_client(cluster, "export", *bounds, "--node", leader_id, timeout_s=2)
+        # Two nodes suffice to sign a cutoff and a close record, but not to commit that.
+        cutoff = run_client(cluster, "cutoff", bounds[1].removeprefix("--until="), timeout_s=3)
+        results += [pinned, cutoff]
         cluster.start_nodes(stopped_ids)
         position = append.result().position
-    assert all((result.returncode, result.stdout) == (3, "") for result in [*results, pinned])
-    assert "the time range is still open" in pinned.stderr
+    assert all((result.returncode, result.stdout) == (3, "") for result in results)
+    assert "the time range is still open" in cutoff.stderr
     rows = read_lines(cluster, "export", *bounds)
     rows += read_lines(cluster, "export", bounds[1].replace("until", "since"))
     assert [row["position"] for row in rows] == [position]

@@ -63,7 +63,7 @@ def test_every_receipt_of_an_entry_is_on_the_same_side_of_a_cutoff(
     client = cluster.create_client()
     writer = client.open_stream()
     originals = [writer.append(b"payment") for _ in range(200)]
-    fetched = list(client.list_receipts())
+    fetched = list(client.list_receipts(0))
     block_times = client.get_block_times(range(200))
     # Fetched receipts share certificates, so their own times misjudge some of these cutoffs.
     cutoff_times = block_times[10::10]

@@ -36,21 +36,16 @@ def recover_all_nodes(cluster: LocalCluster) -> None:
     """Stops the nodes, and ends their epoch with a recovery block."""
     reports = [cluster.directory / f"{node_id}.report" for node_id in cluster.node_ids]
     plan, cluster_option = cluster.directory / "plan.json", ["--cluster", cluster.cluster_file]
-
-    def run_on_node(node_id: int, *arguments: object) -> None:
-        node = ["--cluster-dir", cluster.directory, "--node", node_id]
-        run_command(BINARY, "recovery", *arguments, *node)
-
     for node_id in cluster.node_ids:
         cluster.stop_process(node_id)
     for node_id, report in enumerate(reports):
-        run_on_node(node_id, "export", "--output", report)
+        node = ["--cluster-dir", cluster.directory, "--node", node_id]
+        run_command(BINARY, "recovery", "export", *node, "--output", report)
     run_command(BINARY, "recovery", "plan", *cluster_option, "--output", plan, *reports)
     for operator_id in cluster.node_ids:
         key_file = cluster.directory / f"operators/{operator_id}.key"
         run_command(BINARY, "configuration", "sign", *cluster_option, "--key", key_file, plan)
-    for node_id in cluster.node_ids:
-        run_on_node(node_id, "install", plan)
+    run_command(BINARY, "recovery", "install", *cluster_option, plan)
 
 
 def test_entries_get_the_true_time_after_all_clocks_were_a_year_ahead(

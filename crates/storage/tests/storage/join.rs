@@ -107,12 +107,14 @@ fn compare_reads(history: &History, joined: &Ledger, complete: &Ledger, gaps: &[
     wait_until("the time index has the history", || {
         !status.is_complete || readers.iter().all(|it| it.list_block_spans([]).is_ok())
     });
+    // The last block is no anchor yet.
+    let dated_size = get_size(history.commits.len() - 1);
     let near_snapshot =
         gaps.iter().flat_map(|gap| gap.end.saturating_sub(130)..size.min(gap.end + 130));
     for position in (0..size).step_by(37).chain(near_snapshot) {
         let leaves = readers.map(|it| it.read_leaves(position..size, 2000, |_, _| true));
         assert_answer(leaves, missing.contains(&position));
-        let spans = readers.map(|it| it.list_block_spans(position..size));
+        let spans = readers.map(|it| it.list_block_spans(position..dated_size));
         assert_answer(spans, !status.is_complete);
         if status.is_complete || position >= status.snapshot_size {
             let groups = readers.map(|it| it.certify_first_entries(&[Position(position)]).unwrap());
@@ -441,9 +443,13 @@ fn the_history_may_end_an_epoch_at_another_block_than_the_snapshot() {
     for (attested, fetched) in [(0, 1), (1, 0)] {
         let (mut state, directory) = (branch.state.clone(), tempdir().unwrap());
         state.apply_commit(&commits[attested]);
-        install_join_snapshot(directory.path(), &JoinSnapshot::new(state, &[]).unwrap()).unwrap();
+        install_join_snapshot(directory.path(), &JoinSnapshot::new(state.clone(), &[]).unwrap())
+            .unwrap();
         let mut node = TestNode::open(directory.path(), build_options());
         node.storage.history[0].append_commits(&commits[fetched..=fetched]).unwrap();
+        // The first anchor of the next epoch dates the last blocks.
+        let mut builder = nuvale_execution::fixtures::ChainBuilder { state, timestamp_ms: 0 };
+        node.commit(&[(); 2].map(|()| builder.commit_batches(Vec::new())));
         let find_positions = || node.storage.ledger.get_reader().find_positions(0..u64::MAX, 2);
         wait_until("the time index is complete", || find_positions().is_ok());
         assert!(find_positions().unwrap().into_iter().flatten().eq(0..2));
