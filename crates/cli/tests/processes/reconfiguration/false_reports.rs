@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use nuvale_api::files::{read_key_file, write_cluster_file};
 use nuvale_execution::fixtures::{Branch, Tampering};
-use nuvale_execution::{CommittedState, FullBlock, Recovered};
-use nuvale_types::encoding::{decode, encode};
+use nuvale_execution::{FullBlock, Recovered};
+use nuvale_recovery::SurvivorReport;
+use nuvale_types::encoding::encode;
 use nuvale_types::fixtures::{build_committee, derive_host_key};
-use nuvale_types::{Block, Committee, Domain, LedgerId, NodeId, PublicKey, Signature, SigningKey};
+use nuvale_types::{Block, Committee, Domain, LedgerId, NodeId, SigningKey};
 
 use super::disaster::{destroy_site, format_export, format_removals, install_plan};
 use crate::support::{Invocation, Load, TestCluster, wait_until};
@@ -19,13 +20,8 @@ use crate::support::{Invocation, Load, TestCluster, wait_until};
 type Content = (u8, LedgerId, NodeId, Vec<u8>, Vec<Arc<Block>>, Vec<Arc<FullBlock>>);
 
 pub fn read_report(path: &Path, genesis: &Committee) -> (NodeId, Recovered) {
-    let (content, ..): (Content, PublicKey, Signature) = decode(&fs::read(path).unwrap()).unwrap();
-    let (_, _, node_id, state, recent_blocks, uncommitted_blocks) = content;
-    let state = CommittedState::decode(genesis.clone(), &state).unwrap();
-    (
-        node_id,
-        Recovered { state, recent_blocks, uncommitted_blocks, last_votes: Default::default() },
-    )
+    let report = SurvivorReport::decode(fs::read(path).unwrap(), genesis).unwrap();
+    (report.node_id, report.recovered)
 }
 
 pub fn write_report(path: &Path, node_id: NodeId, host_key: &SigningKey, report: Recovered) {
