@@ -1,0 +1,20 @@
+# A pinned node supplies data, and confirms nothing
+
+**Problem.** With `--node`, one node's word stood for a quorum's. It could serve an old prefix, shorten a time range, or hide a member's newest
+entry behind its hash. Three tests expected those failures.
+
+| Option | Result |
+|---|---|
+| Record the newest entry of each stream, and make the node prove where each earlier one is | Releases 0.5.0 to 0.7.0, with 540 lines and a directory beside the checkpoint file. It reached no entry of another process, and after a rollback it blamed honest nodes |
+| Delete `--node`, and keep only `preferred_node` | Rejected. Operators read one node to see that it has an entry, and some writers reach only one |
+| Confirm a pinned node's unproved answers like any other's | Chosen. It deletes the record, the second client inside each pinned one, and the pinned branches of the read path |
+
+**Appends keep needing one node**, also without `first_sequence`. I first meant to take their head from a quorum too. But nodes refuse a submission on a
+stale head, so that head gives no wrong answer unless a caller resumes from it, and `first_sequence()` already fails without a quorum.
+
+**A follower needed one more rule.** A long poll on a pinned node that is cut off times out, as on an idle ledger, and the lag check ran only after
+an answer. It now runs after a timeout too. The other nodes raise the client's checkpoint, and the next request fails.
+
+**Cost.** A member's pinned read of pages with bare hashes also reads them from `max_faulty` further nodes, as every other read does. A node that is behind, such
+as one with a full disk, serves only bounded reads. On a forked `enclave-only` ledger, a member's pinned read now reports the fork, so the tests that show both sides
+read as an auditor with `--count`.
