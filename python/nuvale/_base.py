@@ -51,7 +51,7 @@ class BaseClient:
             key_file: The key of a member, an auditor or an operator.
             timeout: The limit in seconds for one request or entry, retries included.
             preferred_node: The node to use while it is healthy.
-            pinned_node: The only node to use for appends and reads.
+            pinned_node: The node that gets appends and supplies data. Others confirm reads.
             known_checkpoint: `get_checkpoint()` of an earlier process. Responses must extend it.
         """
         self._client = _native.Client(

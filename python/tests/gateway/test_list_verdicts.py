@@ -6,6 +6,7 @@ import re
 import signal
 import subprocess
 import sys
+from codecs import BOM_UTF8
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -75,6 +76,9 @@ def remove_markers(lines: list[bytes]) -> bytes:
 def test_a_list_without_any_part_is_incomplete(verifiers: Verifiers, lines: list[bytes]) -> None:
     assert verifiers.verify_text(b"".join(lines)) == (0, [])
     assert verifiers.verify_text(b"".join(lines).strip()) == (0, [])
+    windows_lines = [line.replace(b"\n", b" \r\n\r\n") for line in lines]
+    assert verifiers.verify_text(BOM_UTF8 + b"".join(windows_lines)) == (0, [])
+    assert verifiers.verify_text(BOM_UTF8 + b"".join(windows_lines[:-1])) is None
     for selection in [lines[:1], lines[:2], lines[1:], lines[-1:], lines[:1] + lines[2:]]:
         assert verifiers.verify_text(b"".join(selection)) is None
     assert verifiers.verify_text(b"".join(lines[:10] + lines[40:])) is None
