@@ -146,6 +146,7 @@ def test_version_1_output_verifies_only_unaltered(name: str) -> None:
         "receipt",
         "version_2_receipt",
         "evidence",
+        "cutoff",
         "epoch_proof",
         "recovery_proof",
         "unproved_recovery_proof",

@@ -43,6 +43,15 @@ fn build_activated_receipt() -> serde_json::Value {
     document
 }
 
+fn build_cutoff_proof() -> CutoffProof {
+    let checkpoint = build_receipt().certificate.header.checkpoint;
+    let cutoff = Cutoff { time: BlockTime::from_timestamp_ms(1_799_424_000_000), checkpoint };
+    let message = cutoff.encode_signed_bytes(&COMMITTEE);
+    let sign =
+        |node_id| NodeSignature { node_id, signature: derive_host_key(node_id).sign(&message) };
+    CutoffProof { cutoff, epoch: Epoch(0), signatures: [1, 4, 6].map(NodeId).map(sign).into() }
+}
+
 #[test]
 fn encodings_match_the_pinned_file() {
     let id = build_chain(1, 0)[0].compute_id();
@@ -68,6 +77,7 @@ fn encodings_match_the_pinned_file() {
         "signed_statements_hex": signed_bytes,
         "timeout_hex": const_hex::encode(encode(&timeout)),
         "receipt": build_receipt(),
+        "cutoff": build_cutoff_proof(),
         "evidence": build_evidence(),
         "evidence_hex": const_hex::encode(encode(&build_evidence())),
         "epoch_proof": build_epoch_proof(build_record(), 2),
