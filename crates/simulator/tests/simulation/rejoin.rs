@@ -329,7 +329,7 @@ fn rejoin_records_gain_faulty_nodes_no_longer_or_frequent_stalls() -> Result<(),
     Ok(())
 }
 
-/// A node signs a vote that no honest node receives, crashes after `crash_delay`, and starts with an old
+/// A node signs a vote that no honest node receives, is cut off, crashes after `crash_delay`, and starts with an old
 /// counter while the quorum needs it.
 fn is_named_after_counter_rollback(crash_delay: Duration) -> Result<bool, Violation> {
     let scenario = Scenario { vote_routing: VoteRouting::Leader, ..Scenario::new(7, 0) };
@@ -345,6 +345,7 @@ fn is_named_after_counter_rollback(crash_delay: Duration) -> Result<bool, Violat
     simulation.run_for(Duration::from_millis(20))?;
     let vote = withheld_votes.try_recv().expect("the host has voted");
     [leader, slow].into_iter().for_each(|host| simulation.stop_host(host));
+    simulation.set_packet_filter(move |sender, _, _| sender != restored);
     simulation.run_for(crash_delay)?;
     simulation.roll_back_host(restored, StatePart::Counter);
     simulation.set_packet_filter(|_, _, _| true);
