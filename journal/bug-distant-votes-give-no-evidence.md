@@ -6,10 +6,10 @@
 
 **Cause:** That distance is the bound on the linking headers of a proof.
 
-**Fix:** None.
+**Fix:** At first none. Proofs now [continue on further lines](evidence.md#one-vote-per-view-replaces-the-samples).
 
 **Failed attempts:** None was built. A longer proof needs a new version of the evidence format in every verifier.
 
 **Cost:** Not measured.
 
-**Test:** `votes_that_are_over_1024_heights_apart_become_evidence` is expected to fail.
+**Test:** `votes_that_are_over_1024_heights_apart_become_a_proof_of_several_lines`.

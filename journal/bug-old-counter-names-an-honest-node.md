@@ -6,10 +6,22 @@
 
 **Cause:** Neither its log nor a replying peer has a statement from after the copy, so its report hides a vote.
 
-**Fix:** None. If the log went back too, [no protocol avoids it](../docs/threat-model.md).
+**Fix:** At first none, and later the one below. If the log went back too, [no protocol avoids it](../docs/threat-model.md).
 
 **Failed attempts:** None was built. Logging each requested vote changes the log's format and the rules for a start.
 
 **Cost:** Not measured.
 
-**Test:** `known_issue_a_node_with_an_old_counter_and_a_current_log_is_not_named` is expected to fail.
+## Fix: store the node's own statements
+
+| Option | Result |
+|---|---|
+| The counter's write count in `log.end` | Not built. It changes the enclave's protocol and a file format, and needs the key beside it for a rotation. A replaced counter file counts from 0 again, so an older copy then looks newer. Writes that sign nothing count too |
+| **The newest own statement of each kind, in the statement store** | Kept. R2 already compares such statements with the counter, their epoch determines the key, and they share the store's write of each second |
+
+Neither option covers the last second before a crash. The store can also be delayed by a flood, which `log.end` cannot. An upgraded node has no row until it signs.
+
+**Wrong guess.** The first test only waited 1.3 s before the crash, and passed without the fix: the node had reported to its peers meanwhile. It is now cut off.
+
+**Tests.** `a_node_with_an_old_counter_and_a_current_log_is_not_named` fails without the stored statements. `RollbackScope` in the model has 630,216 states, and each of its five
+mutations fails. `assumption_a_counter_rollback_directly_after_a_crash_names_no_node` is expected to fail.

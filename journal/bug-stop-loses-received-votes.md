@@ -62,3 +62,5 @@ But that list is kept forever, and a store takes up to two samples per signer an
 `committed_votes_take_constant_space_per_window_and_are_not_shared` and two other tests failed, and the change was dropped.
 
 Sharing only a window's first vote would miss a fork above it, so a fix needs a second, replaceable list. No design covers a store that is lost before its node has sent anything.
+
+The list has since got [replaceable entries](evidence.md#one-vote-per-view-replaces-the-samples), and that test passes. The two tests of a recipient's crash now start with `assumption_`.

@@ -122,3 +122,46 @@ Byzantine hosts now find and forward no evidence, and the invariant tries all pa
 
 A driver that ignores the pause, so that the replica refuses messages, fails within the seeds of `cargo test` at 4, 7, 9 and 31 nodes.
 The last row is weak, because a conflict usually has a second witness. `late_evidence.rs` scripts that case.
+
+## One vote per view replaces the samples
+
+The samples above served the limit of 1,024 linking headers. That limit left a pair with a longer gap unnamed, and sharing samples
+[grew with time](bug-stop-loses-received-votes.md#failed-attempt-sharing-committed-votes), so a committed vote died with its only recipient's store.
+
+| Option for a distant pair | Result |
+|---|---|
+| Two commit certificates in place of the headers | Not built. They lie on one chain only with at most `f` broken enclaves, so a fork could name an honest node |
+| Skip along `prepared`, up to 64 heights per header | Not built. An intact enclave signs any `prepared`, so it proves no ancestry |
+| One JSON line with all headers | Not built. At 630 bytes per height, a day of 500 blocks/s is 27 GB, and every verifier needs a streaming parser |
+| Further lines, ascending | Not built. Nothing is authenticated before the last line, so a node can feed a client without end |
+| **Further lines, descending** | Kept. Each page is checked against the signed digest on arrival. 1,100 heights are 3 lines and 689 KB, printed in 0.2 s by a debug build |
+
+Nodes keep the pair alone. A peer that receives one treats it as two statements, so the store's existing retries cover unreadable history. A pair is
+checked against two headers that are read again. The stored flag `is_committed` would have saved one read, but a recovery can replace a log and keep the store.
+
+The log search stays, because it usually finds a vote near the fork. Its proof is short, verifies with 0.7.0, and replaces the pair. The cost of deleting the
+samples falls on a signer that is in no justification: its proof reaches to its last vote of the view.
+
+A faulty node can list two distant votes of an honest one, and only the last page refutes them. The client therefore first has `f + 1` nodes confirm both ends.
+
+| Option for the exchange | Result |
+|---|---|
+| A second list, or unacknowledged gossip of the current view | Not built. Ended views need acknowledgements too, so each would repeat the first list's code |
+| **Replaceable entries in the one list** | Kept. The cursor's hash covers only permanent records, so an equal hash also means that a page can wait for its round |
+
+Three things would have made it grow again. A peer that has not committed the block yet would keep the vote forever as an uncommitted one, so it neither stores nor
+acknowledges it. The index on disk trails the replica, so the witness marks recent blocks first. And a vote that once waited too long for its commit is the neighbor of
+every later one, so it is marked as committed while its header is still local.
+
+With one peer per second, 31 idle nodes would still write after 30 s. Rounds therefore have two peers per request once commits pause.
+
+Bytes per second that each `statements` thread writes, 7 nodes at 0.5% of the peak workload, on a busy machine, in alternating runs of 10 s:
+
+| 0.7.0, release build | This design, debug build |
+|---|---|
+| 4,170, 3,993, 3,532 | 5,413, 5,413, 5,414 |
+
+The thread's write calls were 1.5 to 1.6 per second before, and 1.4 to 1.5 afterward. 100 nodes were not measured. A unit test with 99 peers counts one page per second.
+
+The stronger checker first reported two losses that were its own. A host that turns Byzantine stores nothing, and a rekeyed host inherits its disk. And hosts commit
+different numbers of empty blocks at the end of an epoch, so the highest committed vote differs between them.
