@@ -328,6 +328,6 @@ impl Availability {
         batch_requests.request_offered_batches(pool, environment);
         let timeout = demand.commit_latency + get_fetch_delay(demand, &self.config.settings);
         let leader_id = self.config.committee.get_leader(demand.view);
-        self.unproposed_batches.offer_overdue(leader_id, timeout, environment);
+        self.unproposed_batches.offer_overdue(leader_id, timeout, &self.pool, environment);
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use nuvale_types::{Block, Digest, NodeId};
 
+use super::Pool;
 use crate::environment::Environment;
 use crate::message::MAX_LISTED_DIGESTS;
 use crate::timers::Timer;
@@ -26,18 +27,19 @@ impl UnproposedBatches {
         self.batches.retain(|(digest, _)| !block.batch_digests.contains(digest));
     }
 
-    /// Offers each batch once, `timeout` after it was sent.
+    /// Offers each batch once, `timeout` after it was sent, unless `pool` has dropped it as useless.
     pub fn offer_overdue(
         &mut self,
         leader_id: NodeId,
         timeout: Duration,
+        pool: &Pool,
         environment: &mut Environment,
     ) {
         let mut digests = Vec::new();
         while let Some((digest, _)) = (self.batches).pop_front_if(|(_, sent_at)| {
             environment.timers.is_due(Timer::Offer, *sent_at + timeout)
         }) {
-            digests.push(digest);
+            digests.extend(pool.find_uncommitted(&digest).map(|_| digest));
         }
         if environment.peers.contains(leader_id) {
             for digests in digests.chunks(MAX_LISTED_DIGESTS) {
