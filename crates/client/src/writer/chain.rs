@@ -200,3 +200,44 @@ impl Drop for AppendChain {
         self.inbox.close_chain();
     }
 }
+
+impl Inbox {
+    /// Queues accepted entries once the chains that are open now have ended.
+    pub(super) fn defer_entries(
+        self: &Arc<Self>,
+        entries: Vec<(Bytes, Recipient)>,
+        call_index: u64,
+    ) {
+        let chain = AppendChain::new(self.clone());
+        self.runtime.spawn(
+            DeferredEntries { inbox: self.clone(), entries, call_index, chain }.queue_entries(),
+        );
+    }
+}
+
+/// Accepted entries that wait for their turn in a task of the writer's runtime.
+struct DeferredEntries {
+    inbox: Arc<Inbox>,
+    entries: Vec<(Bytes, Recipient)>,
+    call_index: u64,
+    chain: AppendChain,
+}
+
+impl DeferredEntries {
+    async fn queue_entries(mut self) {
+        let admission = self.chain.wait_for_turn(self.call_index).await;
+        self.inbox.push_deferred_entries(std::mem::take(&mut self.entries), admission);
+    }
+}
+
+impl Drop for DeferredEntries {
+    /// Entries remain only if the runtime has shut down. `chain` holds back later calls until they have failed.
+    fn drop(&mut self) {
+        if !self.entries.is_empty() {
+            self.inbox.reject_later_entries();
+            let admission =
+                Admission::Failed { error: &Error::Shutdown, call_index: self.call_index };
+            self.inbox.push_deferred_entries(std::mem::take(&mut self.entries), admission);
+        }
+    }
+}

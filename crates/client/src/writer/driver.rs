@@ -18,11 +18,12 @@ use super::duplicates::DuplicateCall;
 use super::event_loop::{Task, TaskHandle, TaskState};
 use super::inbox::{Inbox, Recipient};
 use super::sealer::Signer;
+use super::{Completion, StreamOptions};
 use crate::client::Node;
 use crate::clock::{convert_to_instant, read_time};
 use crate::committed::StreamProof;
 use crate::read::{CertificateChoice, PageByteLimit, get_requested_count, is_short_page};
-use crate::{AppendError, Client, Completion, Error, NodeError, Rejection, StreamOptions};
+use crate::{AppendError, Client, Error, NodeError, Rejection};
 
 /// How often a busy writer looks for a fork that another task has found.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(20);

@@ -13,9 +13,9 @@ use tokio::sync::{Notify, oneshot};
 
 use super::event_loop::TaskHandle;
 use super::window::AdmissionWindow;
-use super::{AppendChain, Completion, CompletionCallback};
+use super::{Completion, CompletionCallback, StreamOptions};
 use crate::clock::{convert_to_instant, read_time};
-use crate::{AppendError, Client, CommittedEntry, Error, NodeError, Rejection, StreamOptions};
+use crate::{AppendError, Client, CommittedEntry, Error, NodeError, Rejection};
 
 /// Where an entry's outcome goes.
 pub(super) enum Recipient {
@@ -141,7 +141,7 @@ pub(super) struct Inbox {
     pub client: Client,
     stream: StreamKey,
     pub timeout: Duration,
-    runtime: Handle,
+    pub runtime: Handle,
     /// Absent after a panic of the task.
     on_completion: Mutex<Option<CompletionCallback>>,
     max_queued_bytes: usize,
@@ -229,15 +229,7 @@ impl Inbox {
         }
     }
 
-    /// Queues accepted entries once the chains that are open now have ended.
-    fn defer_entries(self: &Arc<Self>, entries: Vec<(Bytes, Recipient)>, call_index: u64) {
-        let chain = AppendChain::new(self.clone());
-        self.runtime.spawn(
-            DeferredEntries { inbox: self.clone(), entries, call_index, chain }.queue_entries(),
-        );
-    }
-
-    fn push_deferred_entries(
+    pub fn push_deferred_entries(
         self: &Arc<Self>,
         entries: Vec<(Bytes, Recipient)>,
         admission: Admission,
@@ -472,33 +464,6 @@ impl Inbox {
         }
         if was_full {
             self.has_space.notify_waiters();
-        }
-    }
-}
-
-/// Accepted entries that wait for their turn in a task of the writer's runtime.
-struct DeferredEntries {
-    inbox: Arc<Inbox>,
-    entries: Vec<(Bytes, Recipient)>,
-    call_index: u64,
-    chain: AppendChain,
-}
-
-impl DeferredEntries {
-    async fn queue_entries(mut self) {
-        let admission = self.chain.wait_for_turn(self.call_index).await;
-        self.inbox.push_deferred_entries(std::mem::take(&mut self.entries), admission);
-    }
-}
-
-impl Drop for DeferredEntries {
-    /// Entries remain only if the runtime has shut down. `chain` holds back later calls until they have failed.
-    fn drop(&mut self) {
-        if !self.entries.is_empty() {
-            self.inbox.reject_later_entries();
-            let admission =
-                Admission::Failed { error: &Error::Shutdown, call_index: self.call_index };
-            self.inbox.push_deferred_entries(std::mem::take(&mut self.entries), admission);
         }
     }
 }

@@ -10,18 +10,8 @@ use syn::{Item, UseTree};
 use crate::get_repository_root;
 
 /// A crate must leave this list with its last cycle.
-const CRATES_WITH_CYCLES: &[&str] = &[
-    "audit",
-    "bench",
-    "cli",
-    "client",
-    "consensus",
-    "enclave",
-    "flow",
-    "gateway",
-    "simulator",
-    "storage",
-];
+const CRATES_WITH_CYCLES: &[&str] =
+    &["audit", "bench", "cli", "consensus", "enclave", "flow", "gateway", "simulator", "storage"];
 
 /// An importing module and the module beside it that it imports from, as full paths.
 type Imports = BTreeSet<(String, String)>;
