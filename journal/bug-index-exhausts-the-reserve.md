@@ -8,6 +8,7 @@
 **Cause:** From the logs and the code: only the log stops at the reserve. Commits continue for 64 MiB beyond the durable log, and `write_index_pages` has no budget.
 For entries of 100 bytes it writes about 15 MB, which by calculation exceeds the reserve of a disk below about 750 MB.
 
-**Fix:** None. No fix was attempted, because no time was left. The bug is open, and listed in the README's known issues.
+**Fix:** The reserve is 512 MiB, or an eighth of a smaller disk. That alone failed 4 of 4 runs on 128 MiB: the flusher waits up to 2 s for the log of a snapshot, so pages of blocks
+that were already logged took the reserve too, about 8 MB by calculation. The log's budget now counts unwritten pages as used, and 3 of 3 runs pass.
 
-**Test:** `test_a_node_frees_its_disk_after_an_archive_outage_with_short_entries` is expected to fail. It passes with the same volume in entries of 10,000 bytes.
+**Test:** `test_a_node_frees_its_disk_after_an_archive_outage_with_short_entries`.

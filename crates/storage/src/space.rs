@@ -3,12 +3,13 @@
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
 use crate::error::IoContext;
+use crate::file::PAGE_BYTES;
 use crate::{PageIo, StorageError, StorageOptions};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,6 +39,8 @@ pub struct DiskSpace {
     io: Arc<dyn PageIo>,
     /// The bytes that the log's files hold beyond its end. The log can use them, and nothing else can.
     pub(crate) measure_preallocated_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
+    /// The index pages that are only in memory. They count as used.
+    unwritten_index_bytes: AtomicU64,
     /// The time of the next measurement, and the bytes that the log may write until then.
     write_budget: Mutex<(Instant, u64)>,
     waiting_count: AtomicUsize,
@@ -52,6 +55,7 @@ impl DiskSpace {
             directory: directory.into(),
             io: options.page_io.clone(),
             measure_preallocated_bytes: Box::new(|| 0),
+            unwritten_index_bytes: AtomicU64::new(0),
             write_budget: Mutex::new((Instant::now(), 0)),
             waiting_count: AtomicUsize::new(0),
             lacks_reserve: AtomicBool::new(false),
@@ -126,8 +130,13 @@ impl DiskSpace {
     fn measure_log_budget(&self, reserve_count: u64) -> Option<u64> {
         // In this order, a concurrent preallocation does not count twice.
         let preallocated_bytes = (self.measure_preallocated_bytes)();
-        let spare_bytes = self.find_spare_bytes(reserve_count);
-        spare_bytes.map_or(Some(u64::MAX), |it| preallocated_bytes.checked_add_signed(it))
+        let unwritten_index_bytes = self.unwritten_index_bytes.load(Ordering::Relaxed);
+        let Some(spare_bytes) = self.find_spare_bytes(reserve_count) else { return Some(u64::MAX) };
+        preallocated_bytes.checked_add_signed(spare_bytes)?.checked_sub(unwritten_index_bytes)
+    }
+
+    pub(crate) fn set_unwritten_page_count(&self, page_count: u64) {
+        self.unwritten_index_bytes.store(page_count * PAGE_BYTES as u64, Ordering::Relaxed);
     }
 
     /// Records a write of the log, and returns the rest of its budget.

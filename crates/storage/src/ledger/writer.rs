@@ -141,6 +141,7 @@ impl LedgerWriter {
         let mut index = self.ledger.index.write();
         index.apply_commit(commit, &extents, &self.state);
         let is_flush_due = index.is_flush_due();
+        self.ledger.space().set_unwritten_page_count(index.count_unwritten_pages());
         drop(index);
         self.replay_cost += estimate_replay_cost(commit);
         self.request_flush(is_flush_due);
@@ -291,7 +292,9 @@ fn write_index_pages(ledger: &Ledger) -> Result<(), StorageError> {
     let runs = ledger.index.read().get_unwritten_pages();
     for run in runs {
         ledger.space().retry_write(|| ledger.files.write_run(&run))?;
-        ledger.index.write().mark_written(&run);
+        let mut index = ledger.index.write();
+        index.mark_written(&run);
+        ledger.space().set_unwritten_page_count(index.count_unwritten_pages());
     }
     Ok(())
 }
