@@ -128,6 +128,9 @@ impl Resources {
             let check = options.build_check(&epochs);
             check.check_unowned_counter(&counter, &storage.recovered, &options.data_directory)?;
         }
+        if !attached_blocks.is_empty() {
+            health.publish_start_step(StartStep::MigrateLog);
+        }
         (storage.log.migrate_records(attached_blocks.into_iter().map(LogRecord::Block).collect()))
             .context(
                 "cannot log the blocks that release 0.3.0 has left in the counter file (S3)",

@@ -17,6 +17,7 @@ pub enum StartStep {
     #[default]
     ConnectEnclave,
     ReplayLog,
+    MigrateLog,
     LoadState,
 }
 
@@ -68,6 +69,10 @@ impl SharedHealth {
                 100.0 * progress.get_ratio(),
                 progress.get_total_bytes() as f64 / 1e6
             ),
+            StartStep::MigrateLog => {
+                "it writes the blocks of release 0.3.0 to its log, which needs disk space"
+                    .to_owned()
+            }
             StartStep::LoadState => "it loads its uncommitted blocks and statements".to_owned(),
         }
     }
