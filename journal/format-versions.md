@@ -25,8 +25,17 @@ Leaves keep a version of their own. With the epoch's version in the leaf, a memb
 rarely urgent, so it needs every node that remains. A node that lies or is down can be removed in the same change.
 
 Nodes do not refuse old clients. They cannot tell those from stock gRPC clients, which send no version either. Measured with 0.7.0 after an activation: seven network commands
-exit 3 after their timeout and name the version, and a running `append` reports an unknown outcome. Its offline audit calls the activation's block `invalid`, with the version as the
-cause. That text is in the released program.
+exit 3 after their timeout and name the version, and a running `append` reports an unknown outcome.
+
+Its offline audit called the activation's block `invalid`, which accuses an intact copy. That program refuses a file of an unknown version before it verifies anything, so:
+
+| Option | Result |
+|---|---|
+| Raise the version of `log.end` at the installation | 0.7.0 could not audit a directory before the activation either |
+| Raise the version of segment headers | It would cover archives too. But the activation's record would have to start a segment, before anybody knows that it commits |
+| Give `log.end` its log's format version (chosen) | `audit --data-dir` of 0.7.0 says "use a newer build" and prints no result. Later releases get the same refusal, with exit code 3 |
+
+An archive has no `log.end`, so `audit --archive` of 0.7.0 still says `invalid`, with the version as the cause.
 
 ## Peers
 

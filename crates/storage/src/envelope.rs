@@ -42,11 +42,17 @@ impl FileKind {
             Some((version, _)) if version != self.version => {
                 Err(self.build_version_error(version, path))
             }
-            Some((_, content)) => decode(content).map(Some).map_err(|cause| {
-                StorageError::UnknownSchema { path: path.into(), version: self.version, cause }
-            }),
-            None => Ok(None),
+            file => file.map(|file| decode_content(file, path)).transpose(),
         }
+    }
+
+    /// Like [`Self::decode`], for a kind whose earlier versions have the same content.
+    pub fn decode_unchanged_schema<T: BorshDeserialize>(
+        self,
+        bytes: &[u8],
+        path: &Path,
+    ) -> Result<Option<T>, StorageError> {
+        self.decode_any_version(bytes, path)?.map(|file| decode_content(file, path)).transpose()
     }
 
     /// Like [`Self::decode`], but accepts earlier versions too. Returns the version and the content.
@@ -73,6 +79,17 @@ impl FileKind {
     fn build_version_error(self, version: u32, path: &Path) -> StorageError {
         StorageError::UnsupportedVersion { path: path.into(), version, expected: self.version }
     }
+}
+
+fn decode_content<T: BorshDeserialize>(
+    (version, content): (u32, &[u8]),
+    path: &Path,
+) -> Result<T, StorageError> {
+    decode(content).map_err(|cause| StorageError::UnknownSchema {
+        path: path.into(),
+        version,
+        cause,
+    })
 }
 
 #[cfg(test)]

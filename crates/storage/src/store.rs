@@ -94,8 +94,17 @@ impl ReplayedStore {
             snapshot.add_recent_blocks(&mut recovery.recovered);
         }
         let is_read_only = options.refuses_lost_records || recovery.gap.is_some();
-        let end = recovery.log_end;
-        let log = Arc::new(Log::open(segments, end, recovery.catalog, space, lock, is_read_only)?);
+        let (end, version) =
+            (recovery.log_end, recovery.recovered.state.committee().format_version());
+        let log = Arc::new(Log::open(
+            segments,
+            end,
+            version,
+            recovery.catalog,
+            space,
+            lock,
+            is_read_only,
+        )?);
         let ledger = Arc::new(Ledger::new(
             log.clone(),
             history,

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use crossbeam_channel::RecvTimeoutError;
+use nuvale_types::FormatVersion;
 
 use super::{Log, LogId, LogOffset, SegmentDirectory};
 use crate::envelope::FileKind;
@@ -15,7 +16,6 @@ use crate::worker::Worker;
 use crate::{StorageError, file};
 
 const FILE_NAME: &str = "log.end";
-const END_FILE_KIND: FileKind = FileKind::new(b"NUVALEND", 1);
 /// Bounds the appends whose loss after a crash only the counter shows.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -25,38 +25,48 @@ pub(crate) struct RecordedEnd {
     pub offset: LogOffset,
 }
 
+/// C11: the file has the format version that its log has reached. A release that lacks that version then
+/// refuses the directory, instead of reporting the records that it cannot verify as invalid.
+fn get_file_kind(format_version: FormatVersion) -> FileKind {
+    FileKind::new(b"NUVALEND", format_version.0.into())
+}
+
 /// Returns `None` if the file is missing or damaged.
 pub(crate) fn read_end_file(tiers: &Tiers) -> Result<Option<RecordedEnd>, StorageError> {
     let path = tiers.get_path(FILE_NAME);
-    END_FILE_KIND.decode(&file::find_envelope_file(&path)?.unwrap_or_default(), &path)
+    let bytes = file::find_envelope_file(&path)?.unwrap_or_default();
+    get_file_kind(FormatVersion::LATEST).decode_unchanged_schema(&bytes, &path)
 }
 
 /// The log must be durable up to `offset`.
 pub(crate) fn write_end_file(
     segments: &SegmentDirectory,
     offset: LogOffset,
+    format_version: FormatVersion,
 ) -> Result<(), StorageError> {
+    let path = segments.tiers.get_path(FILE_NAME);
     let end = RecordedEnd { log_id: segments.log_id, offset };
-    if read_end_file(&segments.tiers)? == Some(end) {
+    let bytes = get_file_kind(format_version).encode(&end);
+    if file::find_envelope_file(&path)?.is_some_and(|stored| stored == bytes) {
         return Ok(());
     }
-    let bytes = END_FILE_KIND.encode(&end);
-    file::write_atomically(&segments.tiers.get_path(FILE_NAME), &bytes)
+    file::write_atomically(&path, &bytes)
 }
 
 /// Updates the file in its own thread, so that no vote waits for it. An idle log causes no write.
 pub(super) fn start_end_recorder(log: Arc<Log>) -> Result<Worker<Infallible>, StorageError> {
-    let (mut recorded_end, mut has_failed) = (log.get_durable_end(), false);
+    let get_content = |log: &Log| (log.get_durable_end(), *log.format_version.lock());
+    let (mut recorded_content, mut has_failed) = (get_content(&log), false);
     Worker::spawn("log-end", crossbeam_channel::bounded(0), move |shutdown| {
         while shutdown.recv_timeout(UPDATE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-            let end = log.get_durable_end();
-            if end == recorded_end {
+            let content = get_content(&log);
+            if content == recorded_content {
                 continue;
             }
             // After a failure the file has an earlier end, which is still true.
             let result = log.record_durable_end();
             match &result {
-                Ok(()) => recorded_end = end,
+                Ok(()) => recorded_content = content,
                 Err(error) if !has_failed => tracing::warn!(%error, "cannot update {FILE_NAME}"),
                 Err(_) => {}
             }

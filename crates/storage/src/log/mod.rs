@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use nuvale_types::FormatVersion;
 use parking_lot::{Condvar, Mutex};
 
 use appender::Appender;
@@ -47,6 +48,8 @@ pub(crate) struct Log {
     pub segments: SegmentDirectory,
     pub catalog: Mutex<Catalog>,
     pub space: DiskSpace,
+    /// Of the newest epoch that the log has reached.
+    pub format_version: Mutex<FormatVersion>,
     open_segments: Arc<OpenSegments>,
     appender: Mutex<Appender>,
     durable_end: Arc<Mutex<LogOffset>>,
@@ -62,6 +65,7 @@ impl Log {
     pub fn open(
         segments: SegmentDirectory,
         end: LogOffset,
+        format_version: FormatVersion,
         catalog: Catalog,
         mut space: DiskSpace,
         directory_lock: Arc<DirectoryLock>,
@@ -69,7 +73,7 @@ impl Log {
     ) -> Result<Self, StorageError> {
         if !is_read_only {
             segments.truncate(end)?;
-            ignore_full_disk(write_end_file(&segments, end))?;
+            ignore_full_disk(write_end_file(&segments, end, format_version))?;
         }
         let open_segments = Arc::new(OpenSegments::new(segments.clone()));
         let durable_end = Arc::new(Mutex::new(end));
@@ -82,6 +86,7 @@ impl Log {
             segments,
             catalog: Mutex::new(catalog),
             space,
+            format_version: Mutex::new(format_version),
             appender: Mutex::new(Appender::new(open_segments.clone(), end)?),
             open_segments,
             durable_end,
@@ -191,6 +196,7 @@ impl Log {
 
     fn record_durable_end(&self) -> Result<(), StorageError> {
         let _guard = self.end_file_lock.lock();
-        write_end_file(&self.segments, self.get_durable_end())
+        let format_version = *self.format_version.lock();
+        write_end_file(&self.segments, self.get_durable_end(), format_version)
     }
 }

@@ -341,7 +341,8 @@ mod tests {
             SegmentDirectory::open(root.path(), LogPart::First, LedgerId::ZERO, &options).unwrap();
         let indexes = [PROBED_SEGMENT_COUNT, 3 * PROBED_SEGMENT_COUNT];
         indexes.iter().for_each(|index| drop(directory.open_for_writing(*index).unwrap()));
-        write_end_file(&directory, LogOffset::from_segment(indexes[1])).unwrap();
+        write_end_file(&directory, LogOffset::from_segment(indexes[1]), Default::default())
+            .unwrap();
         assert_eq!(directory.list_segments_from(indexes[0]).unwrap(), indexes);
     }
 }

@@ -260,6 +260,8 @@ fn classify_error(error: impl Into<AuditError>) -> anyhow::Error {
             StorageError::MissingHistory
             | StorageError::MissingArchivedHistory(_)
             | StorageError::MissingJoinedLog(_)
+            | StorageError::UnsupportedVersion { .. }
+            | StorageError::UnknownSchema { .. }
             | StorageError::Io { .. },
         ) => UnavailableError(error.into()).into(),
         _ => error.into(),

@@ -84,12 +84,19 @@ async fn its_clients_work_through_an_upgrade_node_by_node() {
     receipts.extend(cluster.append_lines(3, "after the upgrade").await);
     let until = cluster.append_lines(3, "last").await[0]["recorded_at"].clone();
 
+    let mut altered_receipt = receipts.last().unwrap().clone();
+    altered_receipt["recorded_at"] = "2000-01-01T00:00:00.000Z".into();
+    fs::write(cluster.resolve_path("altered.jsonl"), altered_receipt.to_string()).unwrap();
+
     let mut outputs = Vec::new();
     for executable in [get_previous_executable(), EXECUTABLE.into()] {
         cluster.client_executable = executable;
         cluster.verify_from_genesis(&receipts).await;
         let report = cluster.audit_running_nodes("--receipts verified.jsonl").await;
         assert_eq!(report["entry_count"], receipts.len() + 3);
+        cluster.invoke_offline_audit(NodeId(0)).read_json().await;
+        let verify_altered = cluster.invoke_as_operator("verify altered.jsonl");
+        verify_altered.expect_error(1, "recorded_at").await;
         cluster.run_as_operator("status").await;
         assert_eq!(cluster.invoke_as_auditor(&export).read_json().await, complete_range);
         let run = |command: &str| cluster.invoke_as_member(3, command).read_json();
@@ -175,4 +182,8 @@ async fn its_clients_fail_without_a_wrong_answer_after_the_activation() {
     join_all(commands.map(expect_failure)).await;
     cluster.invoke_from_genesis("verify receipt.jsonl").expect_error(1, "newer epoch proofs").await;
     cluster.invoke_as_operator("verify receipt.jsonl").expect_error(2, VERSION_ERROR).await;
+
+    // The timeouts above exceed the interval at which a running node writes `log.end`.
+    let audit = cluster.invoke_from_genesis("audit --data-dir nodes/0/data");
+    assert_eq!(audit.expect_error(1, "use a newer build").await.stdout, "");
 }
