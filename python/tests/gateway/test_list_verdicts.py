@@ -8,12 +8,14 @@ import subprocess
 import sys
 from codecs import BOM_UTF8
 from dataclasses import dataclass
+from datetime import date, timedelta
 from pathlib import Path
 
 import pytest
 
 import nuvale
 
+from clock_support import restart_nodes, shift_clocks
 from gateway_support import Gateway
 from support import BINARY, TIMEOUT_S, LocalCluster, run_command, wait_until
 
@@ -113,6 +115,28 @@ def test_joined_responses_get_one_verdict(
         text = remove_markers(lines[-1:]) + fetch_part() + fetch_part() + fetch_part()
         verdicts.append(verifiers.verify_text(text) is None)
     assert set(verdicts) == {False, True}
+
+
+def test_a_time_range_with_a_gap_is_complete(cluster: LocalCluster, tmp_path: Path) -> None:
+    def append_entries() -> None:
+        options = "--cluster", cluster.directory, "--key", cluster.get_key_file(), "--timeout=60s"
+        run_command(BINARY, "append", *options, "--lines=-", input="entry\n" * 3)
+        # This read waits until the entries' block times are final.
+        run_command(BINARY, "export", *options)
+
+    append_entries()
+    with shift_clocks("+365d"):
+        restart_nodes(cluster)
+        append_entries()
+    restart_nodes(cluster)
+    append_entries()
+    verifiers = Verifiers(Gateway(cluster).start_process(), tmp_path / "lines.jsonl")
+    for route in ["/streams/0/entries", "/entries"]:
+        path = f"{route}?until={date.today() + timedelta(30)}"
+        lines = verifiers.gateway.send_request("GET", path).body.splitlines(keepends=True)
+        assert verifiers.verify_text(b"".join(lines)) == (0, [(3, 5)])
+        assert verifiers.verify_text(b"".join(lines[: len(lines) // 2])) is None
+        assert verifiers.verify_text(b"".join(lines[len(lines) // 2 :])) is None
 
 
 def test_the_verdict_counts_payloads_that_were_replaced_by_hashes(

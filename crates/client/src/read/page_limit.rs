@@ -32,7 +32,7 @@ impl PageByteLimit {
         let timeout = client.0.options.timeout;
         let min_bytes =
             MIN_PAGE_BYTES.max((timeout.as_secs_f64() * MIN_BYTES_PER_TIMEOUT_SECOND) as usize);
-        // A pinned client requests no copies.
+        // No hedge of a pinned client requests a copy of the page from another node.
         let max_bytes = if client.is_pinned() { MAX_GROWTH_FACTOR * min_bytes } else { min_bytes };
         Self { target_duration: timeout / PAGES_PER_TIMEOUT, min_bytes, max_bytes }
     }

@@ -1,5 +1,8 @@
 //! Reads ranges of indexes page by page, with no gap or repeat when it changes nodes.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
