@@ -164,6 +164,8 @@ async fn timestamps_follow_a_correction_of_the_clock_in_either_direction() {
         (timestamp_ms + DAY_MS / 2 - now_ms) / DAY_MS
     };
     assert_eq!(get_days_ahead().await, 30);
+    // The export waits for the entry's anchor, which would otherwise have the corrected time.
+    let first_row = cluster.invoke_as_auditor("export --timeout 60s").read_json().await.remove(0);
     fs::remove_file(&clock_file).unwrap();
     // A leader follows its clock only once the other nodes have announced theirs.
     wait_until("the time is correct", async || get_days_ahead().await == 0).await;
@@ -173,9 +175,7 @@ async fn timestamps_follow_a_correction_of_the_clock_in_either_direction() {
     let position = cluster.append_lines(0, "entry").await.remove(0)["position"].as_u64();
     let export = cluster.invoke_as_auditor(&format!("export --since {since} --timeout 60s"));
     let misdated = export.read_json().await;
-    assert!(
-        misdated[0]["position"] == 0 && misdated.last().unwrap()["position"].as_u64() < position
-    );
+    assert!(misdated[0] == first_row && misdated.last().unwrap()["position"].as_u64() < position);
     fs::write(&clock_file, "").unwrap();
     wait_until("the time is ahead", async || get_days_ahead().await == 30).await;
 }

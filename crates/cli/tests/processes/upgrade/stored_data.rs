@@ -61,6 +61,16 @@ pub async fn check_nodes(cluster: &TestCluster, new_receipts: &[Value]) {
         let offenses = list_offenses(&run("evidence").await);
         assert_eq!(offenses, list_offenses(&evidence), "node {node_id}");
     }
+    // These times precede the first close record.
+    for index in [0, rows.len() / 2, rows.len() - 1] {
+        let time = rows[index]["recorded_at"].as_str().unwrap();
+        let proof = cluster.invoke_as_auditor(&format!("cutoff {time} --timeout 60s")).read_json();
+        let size = proof.await[0]["checkpoint"]["size"].as_u64();
+        let is_consistent = |row: &Value| {
+            (row["position"].as_u64() < size) == (row["recorded_at"].as_str().unwrap() < time)
+        };
+        assert!(rows.iter().all(is_consistent), "the size at {time} is {size:?}");
+    }
 }
 
 /// A node repairs or rebuilds what it takes for damage, which would hide an unreadable format.
