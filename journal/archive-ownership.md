@@ -21,7 +21,7 @@ segment. Three faults remained, each with a test that was expected to fail:
 | Where the command gets the URL | From `node.toml`, or as an argument | The argument. The file's typo would otherwise be confirmed |
 | A missing directory | Create it, or refuse | Refuse, because it may be below an unmounted mount point |
 | A deleted `instance-id` | A new value, or that of an owner object | The old value. With a new one, two nodes of one directory report different IDs until both have read it |
-| An outdated copy | Refuse it, or treat what it lacks as damage | Damage. It equals an archive that has lost its newest objects, so a refusal was the second fault. Uploads there are harmless, and only eviction waits |
+| An outdated copy | Refuse it, or treat what it lacks as damage | Refuse it only if it ends before an evicted segment. Otherwise all that it lacks is local, it equals an archive that has lost its newest objects, and another upload is right in both cases |
 | The listing before an eviction | In the archiver's round, or beside it | Beside it. 15 million files need 30,000 requests, an estimated 50 minutes without uploads |
 | Which failures require a listing | Every failed check of the owner, or all but timeouts and throttling | The latter. A saturated link would restart a long listing forever. The read before an eviction still notices a missing object |
 | Counting | Connected components of "may share", or a greedy set without such a pair | The set. Both are lower bounds, and one unidentified archive would merge all components |
@@ -31,10 +31,9 @@ segment. Three faults remained, each with a test that was expected to fail:
 
 - The first gate was shared by the parts of one archiver thread. A joined node has two such threads, and its new part
   evicted 66 files to an outdated copy in a test. Each gate now lists every part that has a manifest.
-- With the owner object alone, a mount below the URL hid the node's prefix unnoticed, and so did an initialization of an empty
-  mount point, which the error message invites. A node that has evicted its first segment therefore requires `log/` at the URL.
-- A start that ends its log before a damaged object forgets the later objects. It still needs a rule against an outdated copy,
-  and refuses if the URL has nothing from that object on.
+- The first version treated every outdated copy as damage. A node then refilled one from its peers within seconds and evicted to it,
+  so the operator's mistake stayed hidden. With the owner object alone it also missed a mount below the URL, and an initialization
+  of an empty mount point, which the error message invites. The refusal above covers all three with one read per round.
 
 ## Cost
 

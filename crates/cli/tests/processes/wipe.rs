@@ -186,3 +186,35 @@ async fn an_unreachable_node_loses_its_vote_although_no_copy_passes_the_check() 
     let path = get_data_path(&cluster, NodeId(1), FIRST_SEGMENT);
     wait_until("node 1 has repaired its copy", async || find_unread_payload(&path).is_some()).await;
 }
+
+#[tokio::test]
+async fn a_running_leader_is_demoted_wiped_and_promoted_again() {
+    let mut cluster = TestCluster::start(5).await;
+    let load = Load::start(&cluster).await;
+    let node_id = cluster.find_leader().await.unwrap();
+    cluster.change_configuration(&format!("--demote {node_id}")).await;
+    wipe_running_node(&mut cluster, node_id).await;
+    cluster.start_node(node_id).unwrap();
+    cluster.change_configuration(&format!("--promote {node_id}")).await;
+    load.finish().await;
+    cluster.kill_nodes(&[NodeId((node_id.0 + 1) % 5)]).unwrap();
+    cluster.append_lines(3, "needs the vote of the promoted node").await;
+}
+
+#[tokio::test]
+async fn a_demoted_node_with_replaced_keys_is_shut_out() {
+    let mut cluster = TestCluster::start(5).await;
+    let part = cluster.run_as_operator("keygen rotate --cluster-dir . --node 3").await;
+    fs::write(cluster.resolve_path("next.toml"), part).unwrap();
+    cluster.change_configuration("--demote 3 --rekey next.toml").await;
+    cluster.append_lines(0, "after the change").await;
+    let operator = cluster.get_operator_client();
+    wait_until("no other node is connected to it", async || {
+        let reports = operator.get_status().await;
+        let statuses = Vec::from_iter(reports.iter().filter_map(|it| it.status.as_ref().ok()));
+        statuses.len() == 4 && statuses.iter().all(|it| !it.connected_node_ids.contains(&NODE))
+    })
+    .await;
+    invoke_wipe(&cluster, NODE, "5s").expect_error(1, "nothing was erased").await;
+    cluster.kill_nodes(&[NODE]).unwrap();
+}

@@ -15,12 +15,12 @@ use object_store::PutMode;
 
 use super::bucket::Bucket;
 use super::{
-    Archive, ArchiveError, ArchiveFault, ArchiveOptions, ArchiveWriter, Branch, COMMAND_TIMEOUT,
-    Manifest, SavedStatus,
+    Archive, ArchiveError, ArchiveFault, ArchiveOptions, ArchiveWriter, COMMAND_TIMEOUT, Manifest,
+    SavedStatus,
 };
-use crate::file_id::{FileId, LOG_DIRECTORY};
+use crate::StorageError;
+use crate::file_id::FileId;
 use crate::layout::LogPart;
-use crate::{StorageError, file};
 
 /// Releases up to 0.7.0 also wrote it below a log's prefix, as the *marker* of their own archive.
 const LEDGER_ID_OBJECT: &str = "ledger-id";
@@ -200,50 +200,58 @@ impl Archive {
         Err(bucket.build_error(ArchiveFault::Foreign, "", format!("{cause}: {advice}")))
     }
 
+    /// Fails if the URL lacks both objects of every segment from `start` on, and those are several. It may
+    /// then be an outdated copy, or a location that was initialized in place of the archive.
+    pub(super) async fn check_continuation(&self, start: u32) -> Result<(), ArchiveError> {
+        let files = self.get_files();
+        let indexes = start..files.get_segment_end();
+        if indexes.len() < 2 {
+            return Ok(());
+        }
+        let detail = format!(
+            "it lacks the segments from {start} on, which this node has archived: is it mounted, and current?"
+        );
+        let mut error = self.bucket.build_error(ArchiveFault::Foreign, "", detail);
+        for file in indexes.map(FileId::Segment) {
+            for name in
+                files.find_branch(file).into_iter().flat_map(|it| self.get_object_names(file, it))
+            {
+                match self.bucket.find_object(&name, 1).await {
+                    Ok(Some(_)) => return Ok(()),
+                    Ok(None) => {}
+                    Err(request_error) => error = request_error,
+                }
+            }
+        }
+        Err(error)
+    }
+
     fn get_owner(&self) -> &Owner {
         self.owner.as_ref().expect("a manifest has an owner")
     }
 }
 
 impl ArchiveWriter {
-    /// Like [`Archive::check_owner`]. Saves a new URL, and initializes the archive of an earlier release.
-    pub fn confirm_ownership(&mut self) -> Result<(), StorageError> {
+    /// Like [`Archive::check_owner`]. Also refuses a copy that ends before the newest evicted segment.
+    /// Saves a new URL, and initializes the archive of an earlier release.
+    pub fn confirm_ownership(
+        &mut self,
+        newest_evicted_index: Option<u32>,
+    ) -> Result<(), StorageError> {
         let archive = &self.archive;
         if self.run_request(archive.fetch_archive_id())?.instance_id.is_none() {
             self.run_request(archive.bucket.write_owner(archive.get_owner()))?;
             self.run_request(archive.fetch_archive_id())?;
         }
-        self.check_prefix()?;
+        if let Some(index) = newest_evicted_index {
+            // The loss of one segment is damage.
+            let start = index.min(self.manifest().files.get_segment_end().saturating_sub(2));
+            self.run_request(archive.check_continuation(start))?;
+        }
         if self.manifest().url != self.url {
             let url = self.url.clone();
             self.update_manifest(|manifest| manifest.url = url)?;
         }
         Ok(())
-    }
-
-    /// Fails if the URL lacks the whole log although some of it is evicted, as after an initialization of an
-    /// empty mount point. The node would otherwise start to restore every file there.
-    fn check_prefix(&self) -> Result<(), StorageError> {
-        let (Archive { bucket, copy_name, .. }, first) = (&*self.archive, FileId::Segment(0));
-        let path = LogPart::split_copy_name(copy_name)
-            .1
-            .get_path(&self.data_directory, &first.to_string());
-        let Some(branch) = self.manifest().files.find_branch(first) else { return Ok(()) };
-        if file::is_present(&path)? {
-            return Ok(());
-        }
-        let [_, tags_name] = self.archive.get_object_names(first, branch);
-        let is_log = |name: &String| name == LOG_DIRECTORY || Branch::parse_name(name).is_some();
-        Ok(self.run_request(async {
-            // The listing is the more expensive request.
-            if matches!(bucket.find_object(&tags_name, 1).await, Ok(Some(_)))
-                || bucket.list_children(copy_name, Duration::ZERO).await?.iter().any(is_log)
-            {
-                return Ok(());
-            }
-            let detail =
-                "it has none of the archived segments: is it mounted, and still at this URL?";
-            Err(bucket.build_error(ArchiveFault::Foreign, copy_name, detail))
-        })?)
     }
 }

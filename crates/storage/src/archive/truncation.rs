@@ -3,36 +3,10 @@
 //! A restoration needs the index and the peers, and such a start has neither. So, as after local
 //! damage, the node fetches the later blocks again. It archives them in a new branch.
 
-use super::{Archive, ArchiveError, ArchiveFault, ArchiveWriter};
+use super::{ArchiveError, ArchiveWriter};
 use crate::StorageError;
 use crate::file_id::{FileId, get_file_pages};
 use crate::snapshot::{SEGMENTS_PER_SNAPSHOT, Snapshot};
-
-impl Archive {
-    /// Fails if the URL lacks both objects of every segment from `start` on, and those are several. It may
-    /// then be an outdated copy, and the manifest must keep the segments that only the current archive has.
-    async fn check_continuation(&self, start: u32) -> Result<(), ArchiveError> {
-        let files = self.get_files();
-        let indexes = start..files.get_segment_end();
-        if indexes.len() < 2 {
-            return Ok(());
-        }
-        let detail = format!("it lacks the segments from {start} on, which this node has archived");
-        let mut error = self.bucket.build_error(ArchiveFault::Foreign, "", detail);
-        for file in indexes.map(FileId::Segment) {
-            for name in
-                files.find_branch(file).into_iter().flat_map(|it| self.get_object_names(file, it))
-            {
-                match self.bucket.find_object(&name, 1).await {
-                    Ok(Some(_)) => return Ok(()),
-                    Ok(None) => {}
-                    Err(request_error) => error = request_error,
-                }
-            }
-        }
-        Err(error)
-    }
-}
 
 impl ArchiveWriter {
     /// The first segment that a read has found damaged, and that is damaged in a second read too.

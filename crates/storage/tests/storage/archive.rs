@@ -342,12 +342,17 @@ fn a_read_of_a_damaged_object_fails_and_gets_it_restored() {
     let tiers = Tiers::with_history();
     // Only the scrubber of the data directory runs, which rebuilds index pages.
     let options = enable_scrubber(tiers.change_options(|it| it.scrub_bytes_per_second = Some(0)));
+    // The listing before an eviction could find a missing object before the read does.
+    let mut retaining_options = options.clone();
+    retaining_options.archive.as_mut().unwrap().max_local_bytes = u64::MAX;
     for name in [SEGMENT, SECOND_TABLE_FILE] {
         for (damage, fault) in damages {
             damage(&tiers.get_object_path(name));
-            let node = tiers.open(options.clone());
+            let node = tiers.open(retaining_options.clone());
             assert_read_fails(&node, fault);
             restore_from_peers(&node, 1);
+            drop(node);
+            let node = tiers.open(options.clone());
             tiers.wait_until_evicted(&[name]);
             HISTORY.assert_matches(&node.storage.ledger);
         }

@@ -11,6 +11,7 @@ mod slow_objects;
 mod unlinked;
 mod verify;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::thread;
@@ -284,7 +285,8 @@ impl Archiver {
         let local_bytes = local_bytes
             + backlog_bytes.min(PEAK_BACKLOG_SEGMENT_COUNT * self.rate_limit.segment_bytes);
 
-        self.confirm_ownership().inspect_err(|_| *failed_step = Some(RoundStep::OwnerCheck))?;
+        self.confirm_ownership(&archived)
+            .inspect_err(|_| *failed_step = Some(RoundStep::OwnerCheck))?;
         self.clear_failure(RoundStep::OwnerCheck);
         // The two concern different files. A restoration may concern any, so it follows both.
         let ledger = self.ledger.clone();
@@ -316,8 +318,12 @@ impl Archiver {
         }
     }
 
-    fn confirm_ownership(&mut self) -> Result<(), StorageError> {
-        let (start, result) = (Instant::now(), self.writer.confirm_ownership());
+    /// `archived` has the local files that are in the archive.
+    fn confirm_ownership(&mut self, archived: &[(FileId, u64)]) -> Result<(), StorageError> {
+        let local_indexes = BTreeSet::from_iter(archived.iter().filter_map(|it| it.0.as_segment()));
+        let mut indexes = 0..self.archive.get_files().get_segment_end();
+        let evicted_index = indexes.rfind(|index| !local_indexes.contains(index));
+        let (start, result) = (Instant::now(), self.writer.confirm_ownership(evicted_index));
         let mut status = self.archive.status.lock();
         let start = status.round_outage_start.take().unwrap_or(start);
         let is_unreachable = result.is_err() && status.archived_bytes > 0;

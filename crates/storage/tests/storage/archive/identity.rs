@@ -70,92 +70,78 @@ fn a_node_moves_nothing_to_another_archive_even_if_that_is_initialized_for_it() 
     history.assert_matches(&tiers.open(build_options()).storage.ledger);
 }
 
-/// Returns a copy of the archive that lacks evicted segments, and the history that the node has.
+/// Returns a copy of the archive that lacks the newest evicted segments, and the history that the node has.
 fn create_outdated_copy(tiers: &Tiers) -> (TempDir, History) {
     let (outdated, mut history) = (copy_directory(&tiers.get_archive_path()), HISTORY.clone());
     let mut node = tiers.open(tiers.build_options());
     let name = format!("log/{:010}.segment", node.storage.ledger.get_log_end().segment);
     append_blocks(&mut node, &mut history);
     tiers.wait_until_evicted(&[&name]);
-    wait_for_idle_rounds(tiers);
     (outdated, history)
 }
 
-/// Appends blocks, and fails if the archiver deletes a segment that `current_archive` lacks.
-fn assert_no_eviction(
-    tiers: &Tiers,
-    current_archive: &Path,
-    node: &mut TestNode,
-    history: &mut History,
-) {
-    append_blocks(node, history);
-    wait_until("the uploads end, and the missing files count", || {
-        let status = get_status(node);
-        status.uploaded_file_total > 2 && status.backlog_bytes == 0 && status.damaged_file_count > 0
-    });
-    wait_for_idle_rounds(tiers);
-    let prefix = list_names(current_archive).into_iter().find(|path| path.is_dir()).unwrap();
-    for index in 0..=node.storage.ledger.get_log_end().segment {
-        let name = format!("log/{index:010}.segment");
-        assert!(tiers.get_data_path(&name).exists() || prefix.join(&name).exists(), "{name}");
-    }
+#[test]
+fn a_node_moves_nothing_to_an_outdated_copy_at_another_url_or_at_its_own() {
+    let tiers = Tiers::with_history();
+    let (outdated, mut history) = create_outdated_copy(&tiers);
+    let mut assert_no_move = |url| {
+        let mut node = tiers.open(tiers.change_options(|archive| archive.url = url));
+        append_blocks(&mut node, &mut history);
+        wait_for_foreign_rounds(&node);
+        let status = get_status(&node);
+        assert_eq!((status.uploaded_file_total, status.evicted_file_total), (0, 0));
+    };
+    assert_no_move(format!("file://{}", outdated.path().display()));
+    exchange_directories(outdated.path(), &tiers.get_archive_path());
+    assert_no_move(tiers.get_url());
+    exchange_directories(outdated.path(), &tiers.get_archive_path());
+    // The manifest still has the right URL.
+    history.assert_matches(&tiers.open(build_options()).storage.ledger);
 }
 
 #[test]
-fn a_node_evicts_nothing_to_an_outdated_copy_and_continues_with_the_current_archive() {
-    for has_own_url in [true, false] {
-        let tiers = Tiers::with_history();
-        let (outdated, mut history) = create_outdated_copy(&tiers);
-        let exchange = || {
-            has_own_url.then(|| exchange_directories(outdated.path(), &tiers.get_archive_path()))
-        };
-        exchange();
-        let other_url = (!has_own_url).then(|| format!("file://{}", outdated.path().display()));
-        let options = tiers.change_options(|it| it.url = other_url.unwrap_or(tiers.get_url()));
-        let current = if has_own_url { outdated.path().into() } else { tiers.get_archive_path() };
-        assert_no_eviction(&tiers, &current, &mut tiers.open(options), &mut history);
+fn a_copy_is_refused_if_it_lacks_one_evicted_segment_and_the_local_ones_after_it() {
+    let (tiers, mut history) = (Tiers::with_history(), HISTORY.clone());
+    history.add_blocks(200);
+    let names = upload_history(&tiers, &history);
+    let evicted_index = names.iter().rposition(|name| !tiers.get_data_path(name).exists());
+    remove_objects(&tiers, &names[evicted_index.unwrap()..]);
+    let node = tiers.open(tiers.build_options());
+    wait_for_foreign_rounds(&node);
+    let status = get_status(&node);
+    assert_eq!((status.uploaded_file_total, status.evicted_file_total), (0, 0));
+}
 
-        exchange();
-        let segment_count = count_local_segments(&tiers);
-        let node = tiers.open(tiers.build_options());
-        wait_until("eviction continues without a peer", || {
-            count_local_segments(&tiers) + 5 < segment_count
-                && get_status(&node).damaged_file_count == 0
+/// Replaces the archive with a copy that lacks only an old segment, at a start or during an outage.
+#[test]
+fn a_node_evicts_nothing_to_an_unfinished_copy_until_peers_have_supplied_the_rest() {
+    for has_outage in [false, true] {
+        let (tiers, mut history) = (Tiers::with_history(), HISTORY.clone());
+        let running_node = has_outage.then(|| {
+            let mut node = tiers.open(tiers.build_options());
+            append_blocks(&mut node, &mut history);
+            wait_until("a listing has permitted evictions", || {
+                get_status(&node).evicted_file_total > 0
+            });
+            tiers.store.set_hook(|_, _| Response::Error("connection refused"));
+            wait_until("the outage is noticed", || get_status(&node).unreachable_since.is_some());
+            node
         });
+        remove_objects(&tiers, &[SEGMENT.into()]);
+        tiers.store.set_hook(|_, _| Response::Normal);
+        let mut node = running_node.unwrap_or_else(|| tiers.open(tiers.build_options()));
+        let (initial, index) = (get_status(&node), node.storage.ledger.get_log_end().segment);
+        append_blocks(&mut node, &mut history);
+        let name = format!("log/{index:010}.segment");
+        wait_until("uploads continue", || tiers.get_object_path(&name).exists());
+        wait_until("the missing segment counts", || get_status(&node).damaged_file_count > 0);
+        wait_for_idle_rounds(&tiers);
+        assert_eq!(get_status(&node).evicted_file_total, initial.evicted_file_total);
+
+        restore_from_peers(&node, 1);
+        tiers.wait_until_evicted(&[SEGMENT, &name]);
         history.assert_matches(&node.storage.ledger);
     }
-}
-
-#[test]
-fn a_node_evicts_nothing_to_an_outdated_copy_that_follows_an_outage() {
-    let tiers = Tiers::with_history();
-    let (outdated, mut history) = create_outdated_copy(&tiers);
-    let mut node = tiers.open(tiers.build_options());
-    append_blocks(&mut node, &mut history);
-    wait_until("the node has evicted all that it may", || {
-        let status = get_status(&node);
-        status.evicted_file_total > 0 && status.backlog_bytes == 0
-    });
-    tiers.store.set_hook(|_, _| Response::Error("connection refused"));
-    wait_until("the outage is noticed", || get_status(&node).unreachable_since.is_some());
-    exchange_directories(outdated.path(), &tiers.get_archive_path());
-    tiers.store.set_hook(|_, _| Response::Normal);
-    assert_no_eviction(&tiers, outdated.path(), &mut node, &mut history);
-}
-
-#[test]
-fn eviction_continues_once_peers_have_supplied_the_segments_that_the_archive_lacks() {
-    let tiers = Tiers::with_history();
-    let (outdated, mut history) = create_outdated_copy(&tiers);
-    exchange_directories(outdated.path(), &tiers.get_archive_path());
-    let mut node = tiers.open(tiers.build_options());
-    let name = format!("log/{:010}.segment", node.storage.ledger.get_log_end().segment);
-    assert_no_eviction(&tiers, outdated.path(), &mut node, &mut history);
-    wait_until("a later segment is evicted", || {
-        node.repair_from(&history);
-        !tiers.get_data_path(&name).exists()
-    });
-    history.assert_matches(&node.storage.ledger);
 }
 
 /// Gives the archive the objects with which releases 0.3.0 to 0.7.0 recognized it.
