@@ -4,12 +4,13 @@ use std::fs;
 use std::path::PathBuf;
 
 use futures::future::join_all;
+use nuvale_test_support::expect_failure;
 use nuvale_testkit::local_cluster::ClusterSpecification;
 use nuvale_types::{FormatVersion, NodeId};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
-use super::activate_latest_version;
 use super::stored_data::{check_nodes, open_cluster_fixture};
+use super::{FIRST_FIXTURE, activate_latest_version, check_ledger, open_fixture};
 use crate::support::{EXECUTABLE, Load, Outcome, TIMEOUT, TestCluster, wait_until};
 
 const PREVIOUS_VERSION: &str = "0.7.0";
@@ -119,6 +120,49 @@ async fn its_clients_read_evidence_archived_entries_and_earlier_epochs_from_upgr
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     let receipts = cluster.append_lines(3, "after the upgrade").await;
     check_nodes(&cluster, &receipts).await;
+}
+
+#[tokio::test]
+#[ignore = "needs NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
+async fn the_cluster_of_0_1_0_continues_after_the_previous_release_has_converted_it() {
+    let (_guard, mut cluster) = open_fixture(FIRST_FIXTURE).await;
+    cluster.executable = get_previous_executable();
+    cluster.client_executable = get_previous_executable();
+    cluster.start_and_wait().await;
+    let load = Load::start(&cluster).await;
+    for node_id in cluster.list_nodes() {
+        upgrade_node(&mut cluster, node_id).await;
+    }
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    let receipts = load.finish().await;
+    check_ledger(&cluster, &receipts).await;
+    cluster.client_executable = EXECUTABLE.into();
+    check_ledger(&cluster, &receipts).await;
+}
+
+/// Its close records have 5 signatures, and that release accepts 4 control records in a batch.
+#[tokio::test]
+#[ignore = "needs NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
+async fn known_issue_its_audit_accepts_a_ledger_whose_max_faulty_is_4() {
+    let specification = ClusterSpecification {
+        node_count: 13,
+        member_count: 1,
+        format_version: FormatVersion::V1,
+        ..Default::default()
+    };
+    let mut cluster = TestCluster::create_from(specification).await;
+    cluster.start_and_wait().await;
+    let until = cluster.append_lines(0, "entry").await[0]["recorded_at"].clone();
+    let export = format!("export --timeout 60s --until {}", until.as_str().unwrap());
+    cluster.invoke_as_auditor(&export).read_json().await;
+    let audit = "audit --timeout 60s";
+    cluster.invoke_as_auditor(audit).run().await.expect_exit_code(0);
+
+    cluster.client_executable = get_previous_executable();
+    let outcome = cluster.invoke_as_auditor(audit).run().await;
+    let is_accepted = outcome.exit_code == Some(0);
+    assert!(is_accepted || outcome.stderr.contains("control record count"), "{}", outcome.stderr);
+    expect_failure(is_accepted);
 }
 
 #[tokio::test]
