@@ -61,7 +61,11 @@ pub async fn check_nodes(cluster: &TestCluster, new_receipts: &[Value]) {
         let offenses = list_offenses(&run("evidence").await);
         assert_eq!(offenses, list_offenses(&evidence), "node {node_id}");
     }
-    // These times precede the first close record.
+}
+
+/// The stored entries' times precede the first close record.
+async fn check_cutoffs(cluster: &TestCluster) {
+    let rows = read_lines(cluster, "expected/export.jsonl");
     for index in [0, rows.len() / 2, rows.len() - 1] {
         let time = rows[index]["recorded_at"].as_str().unwrap();
         let proof = cluster.invoke_as_auditor(&format!("cutoff {time} --timeout 60s")).read_json();
@@ -100,6 +104,7 @@ async fn check_cluster_fixture(release: &str) {
     let mut receipts = cluster.append_lines(3, "continues the stream and the checkpoint").await;
     assert_eq!(receipts[0]["sequence"], 24);
     check_nodes(&cluster, &receipts).await;
+    check_cutoffs(&cluster).await;
     cluster.audit_running_nodes("--resume expected/audit.checkpoint").await;
     cluster.run_as_operator("status --verify --timeout 60s").await;
     assert_no_damage(&cluster);
@@ -112,6 +117,7 @@ async fn check_cluster_fixture(release: &str) {
     cluster.start_all_nodes().unwrap();
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     check_nodes(&cluster, &receipts).await;
+    check_cutoffs(&cluster).await;
     assert_no_damage(&cluster);
 }
 
