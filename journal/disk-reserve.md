@@ -14,3 +14,6 @@ A disk below 4 GiB has a reserve of an eighth, so tests keep the same proportion
 
 **A wrong guess.** The larger share was expected to pass the old test on 20 MiB. It did not: that reserve is 2.5 MiB, and the index of the backlog does not shrink with the disk.
 The test now has 128 MiB. It fails on 0.7.0, whose reserve there is 2.6 MiB, and passes with 16 MiB. The scaled test of the last 192 blocks passes on both, so that case is closed by the refusal alone.
+
+**A second wrong guess.** On a loaded machine that test failed 4 of 4 runs, because the calculation omitted the unwritten index pages of blocks that are already logged, of up to 128 MiB.
+The log's budget [now counts them](bug-index-exhausts-the-reserve.md). The limit applies to the file system: ext4 on a disk of 4 GiB has 3.86 GiB, and is refused.
