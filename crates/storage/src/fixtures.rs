@@ -134,3 +134,10 @@ fn end_epoch(builder: &mut ChainBuilder) -> Commit {
     let records = vec![ControlRecord::Configuration(record.into())];
     builder.commit_batches(vec![builder.build_batch(Vec::new(), records)])
 }
+
+/// Writes `log.end` as a release does whose log has reached a format version after the latest.
+pub fn write_future_end_file(data_directory: &Path) {
+    let version = u32::from(nuvale_types::FormatVersion::LATEST.0) + 1;
+    let bytes = crate::envelope::FileKind::new(b"NUVALEND", version).encode(&());
+    std::fs::write(data_directory.join("log.end"), bytes).expect("the directory is writable");
+}

@@ -112,3 +112,12 @@ async fn version_1_reports_and_plans_open_and_a_recovered_ledger_passes_the_audi
         invoke(command).run().await.expect_exit_code(0);
     }
 }
+
+#[tokio::test]
+async fn an_audit_gives_no_verdict_on_a_directory_of_a_later_format_version() {
+    let copy = copy_fixture("");
+    let data_directory = copy.path().join("data");
+    nuvale_storage::fixtures::write_future_end_file(&data_directory);
+    let audit = invoke("audit").with_path("--data-dir", data_directory);
+    assert_eq!(audit.expect_error(3, "use the release that wrote it").await.stdout, "");
+}
