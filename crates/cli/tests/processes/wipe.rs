@@ -3,8 +3,10 @@
 use std::fs;
 use std::path::PathBuf;
 
+use nuvale_storage::LockedDirectory;
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::storage::{alter_unread_payload, find_unread_payload, start_with_unread_entry};
 use crate::support::{Invocation, Load, TIMEOUT, TestCluster, wait_until};
@@ -82,6 +84,30 @@ async fn the_only_intact_copy_is_not_wiped_while_its_node_is_down() {
     wipe.expect_error(1, "nothing was erased: the remaining nodes hold 0 independent copies").await;
     assert!(find_unread_payload(get_data_path(&cluster, NODE, FIRST_SEGMENT)).is_some());
     assert!(!get_data_path(&cluster, NODE, "restored").exists());
+}
+
+/// The test holds the lock, so the command waits between its verification and its last round.
+#[tokio::test]
+async fn a_copy_that_is_replaced_after_its_verification_does_not_count() {
+    let mut cluster = start_with_unread_entry().await;
+    cluster.stop_nodes(&[NODE]).await.unwrap();
+    let lock = LockedDirectory::try_lock(&get_data_path(&cluster, NODE, "")).unwrap().unwrap();
+    let mut wipe = invoke_wipe(&cluster, NODE, "10s").spawn();
+    let mut lines = BufReader::new(wipe.stderr.take().unwrap()).lines();
+    while !lines.next_line().await.unwrap().unwrap().contains("the other copies are intact") {}
+    let node_ids = [0, 1, 2, 4].map(NodeId);
+    cluster.stop_nodes(&node_ids).await.unwrap();
+    node_ids.iter().for_each(|node_id| cluster.start_node(*node_id).unwrap());
+    cluster.append_lines(1, "after the restart").await;
+    cluster.wait_for_cause(NodeId(4), None).await;
+    // This simulates a restored backup whose damage the start has not read.
+    node_ids.iter().for_each(|node_id| drop(alter_unread_payload(&cluster, node_id.0)));
+    drop(lock);
+
+    let expected = "node 3 is stopped: the remaining nodes hold 0 independent copies";
+    while !lines.next_line().await.unwrap().expect(expected).contains(expected) {}
+    assert_eq!(wipe.wait().await.unwrap().code(), Some(1));
+    assert!(find_unread_payload(get_data_path(&cluster, NODE, FIRST_SEGMENT)).is_some());
 }
 
 #[tokio::test]
