@@ -74,6 +74,11 @@ impl TimeIndex {
         (self.cursor.0, self.cursor.1 + 1)
     }
 
+    /// The highest epoch that the index has entered.
+    pub fn get_last_epoch(&self) -> Epoch {
+        self.legacy_runs.last().map_or(self.cursor.0, |run| run.epoch.max(self.cursor.0))
+    }
+
     /// The leaves below this size have final times.
     pub fn get_dated_size(&self) -> u64 {
         self.runs.last().map_or(0, |run| run.positions.end)

@@ -105,7 +105,8 @@ impl Ledger {
         }
     }
 
-    /// The result may be ahead of the log, if a crash has lost the certificate of its last blocks.
+    /// The result may be ahead of the log, if a crash has lost the certificate of its last blocks. It is not
+    /// ahead by the end of an epoch, because no later header would show that a recovery has dropped that.
     fn load_time_index(&self) -> Option<TimeIndex> {
         let path = self.get_time_index_path();
         let bytes = file::read_envelope_file(&path).ok()?;
@@ -117,7 +118,8 @@ impl Ledger {
                 }
                 (_, content) => decode(content).ok()?,
             };
-        (log_id == self.log.segments.log_id).then_some(index)
+        let is_ahead = index.get_last_epoch() > self.get_epochs().current().epoch();
+        (log_id == self.log.segments.log_id && !is_ahead).then_some(index)
     }
 
     /// Adds some of the blocks that the index lacks, and returns whether there were any. A commit does not

@@ -9,15 +9,16 @@ use nuvale_execution::{Commit, ExecutedBlock, FullBlock, LogRecord};
 use nuvale_storage::{Ledger, RecordKind, StorageError, StorageOptions, install_join_snapshot};
 use nuvale_types::encoding::encode;
 use nuvale_types::fixtures::{
-    build_committee_with_version, derive_operator_key, sign_configuration_record,
+    build_certificate, build_committee_with_version, derive_operator_key, sign_configuration_record,
 };
 use nuvale_types::{
-    Batch, Checkpoint, Committee, ConfigurationRecord, FormatVersion, Position, RecoveryPlan,
+    Batch, Block, Checkpoint, Committee, ConfigurationRecord, FormatVersion, Header, Position,
+    RecoveryPlan, View,
 };
 
 use crate::harness::{
-    History, MEMBER_COUNT, TestNode, build_options, build_records, build_stream, flip_bit,
-    get_segment_path, read_records, wait_until,
+    History, MEMBER_COUNT, TestNode, build_options, build_records, build_stream, copy_directory,
+    flip_bit, get_segment_path, read_records, wait_until,
 };
 use crate::join::build_snapshot;
 
@@ -358,5 +359,73 @@ fn neither_decreased_headers_nor_their_loss_change_a_time_after_a_recovery() {
             let spans = node.storage.ledger.get_reader().list_block_spans([position]).unwrap();
             assert_eq!(spans[0].timestamp_ms, 50, "{times_ms:?}, kept_count is {kept_count}");
         }
+    }
+}
+
+/// The index file is from before a crash or a restore, and has the end of an epoch that the log lacks.
+#[test]
+fn an_index_that_is_ahead_of_the_log_gives_no_time_of_a_block_that_a_recovery_has_dropped() {
+    for ends_epoch in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let ((mut kept, _), (mut dropped, _)) = (build_history([10]), build_history([10]));
+        dropped.builder.timestamp_ms = 20;
+        if ends_epoch {
+            dropped.end_epoch();
+        }
+        dropped.add_blocks(9);
+        let path = directory.path().join("index/times");
+        TestNode::open(directory.path(), build_options()).commit(&kept.commits);
+        let backup = copy_directory(directory.path());
+        let later_commits = &dropped.commits[kept.commits.len()..];
+        TestNode::open(directory.path(), build_options()).commit(later_commits);
+        fs::copy(path, backup.path().join("index/times")).unwrap();
+
+        let mut commits = vec![commit_recovery(&mut kept.builder)];
+        kept.builder.timestamp_ms = 50;
+        commits.push(kept.builder.commit_entries(build_stream(0, 9), &["entry"]));
+        commits.push(kept.builder.commit_batches(Vec::new()));
+        let mut node = TestNode::open(backup.path(), build_options());
+        node.commit(&commits);
+        let (reader, size) = (node.storage.ledger.get_reader(), node.get_size());
+        let mut cutoff = None;
+        wait_until("the node answers", || {
+            cutoff = reader.find_cutoff(30, size).ok();
+            cutoff.is_some()
+        });
+        assert_eq!(cutoff.unwrap().size, size - 2, "ends_epoch is {ends_epoch}");
+    }
+}
+
+#[test]
+fn entries_of_different_views_share_no_certificate() {
+    let (mut history, directory) = (History::with_blocks(0), tempfile::tempdir().unwrap());
+    for (view, timestamp_ms) in [(1, 1000), (1, 1010), (2, 1020), (2, 1030), (3, 9000)] {
+        let builder = &mut history.builder;
+        builder.timestamp_ms = timestamp_ms;
+        let commit = builder.clone().commit_entries(build_stream(0, 0), &["entry"]);
+        let (committee, block) = (builder.state.committee().clone(), &commit.blocks[0]);
+        let mut full_block = FullBlock::clone(&block.full_block);
+        let header = Header { view: View(view), ..full_block.block.header };
+        full_block.block =
+            Block { header, justification: None, ..Block::clone(&full_block.block) }.into();
+        full_block.id = header.compute_id();
+        let block =
+            ExecutedBlock { full_block: full_block.into(), execution: block.execution.clone() };
+        let certificate = build_certificate(&committee, header, 4).verify(&committee).unwrap();
+        let commit = Commit { blocks: vec![block.into()], certificate };
+        builder.state.apply_commit(&commit);
+        history.commits.push(commit);
+    }
+    let mut node = TestNode::open(directory.path(), build_options());
+    node.commit(&history.commits);
+    let positions = Vec::from_iter((0..node.get_size()).map(Position));
+    let (reader, mut start) = (node.storage.ledger.get_reader(), 0);
+    for expected_ms in [1010, 1030, 9000] {
+        let group = reader.certify_first_entries(&positions[start..]).unwrap();
+        start += group.entry_count;
+        assert_eq!(
+            (group.certificate.header.timestamp_ms, group.size),
+            (expected_ms, start as u64)
+        );
     }
 }
