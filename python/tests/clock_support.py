@@ -6,13 +6,31 @@ from contextlib import contextmanager
 
 import pytest
 
-from support import LocalCluster
+from support import BINARY, LocalCluster, run_command
 
 
 def restart_nodes(cluster: LocalCluster) -> None:
     for node_id in cluster.node_ids:
         cluster.stop_process(node_id)
     cluster.start_all_nodes()
+
+
+def recover_all_nodes(cluster: LocalCluster, *plan_options: object) -> None:
+    """Stops the nodes, and ends their epoch with a recovery block."""
+    reports = [cluster.directory / f"{node_id}.report" for node_id in cluster.node_ids]
+    plan, cluster_option = cluster.directory / "plan.json", ["--cluster", cluster.cluster_file]
+    for node_id in cluster.node_ids:
+        cluster.stop_process(node_id)
+    for node_id, report in enumerate(reports):
+        node = ["--cluster-dir", cluster.directory, "--node", node_id]
+        run_command(BINARY, "recovery", "export", *node, "--output", report)
+    run_command(
+        BINARY, "recovery", "plan", *cluster_option, *plan_options, "--output", plan, *reports
+    )
+    for operator_id in cluster.node_ids:
+        key_file = cluster.directory / f"operators/{operator_id}.key"
+        run_command(BINARY, "configuration", "sign", *cluster_option, "--key", key_file, plan)
+    run_command(BINARY, "recovery", "install", *cluster_option, plan)
 
 
 @contextmanager

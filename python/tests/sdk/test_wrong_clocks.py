@@ -6,7 +6,7 @@ from typing import Any
 
 import pytest
 
-from clock_support import restart_nodes, shift_clocks
+from clock_support import recover_all_nodes, restart_nodes, shift_clocks
 from support import BINARY, LocalCluster, run_command, wait_until
 
 
@@ -30,22 +30,6 @@ def read_range(cluster: LocalCluster, until: str) -> tuple[list[Any], Any]:
     """Returns the export of the complete range, and the checkpoint of its cutoff."""
     (proof,) = run_client(cluster, "cutoff", until)
     return run_client(cluster, "export", "--until", until), proof["checkpoint"]
-
-
-def recover_all_nodes(cluster: LocalCluster) -> None:
-    """Stops the nodes, and ends their epoch with a recovery block."""
-    reports = [cluster.directory / f"{node_id}.report" for node_id in cluster.node_ids]
-    plan, cluster_option = cluster.directory / "plan.json", ["--cluster", cluster.cluster_file]
-    for node_id in cluster.node_ids:
-        cluster.stop_process(node_id)
-    for node_id, report in enumerate(reports):
-        node = ["--cluster-dir", cluster.directory, "--node", node_id]
-        run_command(BINARY, "recovery", "export", *node, "--output", report)
-    run_command(BINARY, "recovery", "plan", *cluster_option, "--output", plan, *reports)
-    for operator_id in cluster.node_ids:
-        key_file = cluster.directory / f"operators/{operator_id}.key"
-        run_command(BINARY, "configuration", "sign", *cluster_option, "--key", key_file, plan)
-    run_command(BINARY, "recovery", "install", *cluster_option, plan)
 
 
 def test_entries_get_the_true_time_after_all_clocks_were_a_year_ahead(
@@ -88,6 +72,28 @@ def test_a_change_with_all_clocks_behind_adds_no_entry_to_a_complete_range(
     restart_nodes(cluster)
     assert read_range(cluster, until) == expected
     assert len(run_client(cluster, "export", "--since", until)) == 2
+
+
+def test_a_logged_change_that_commits_with_all_clocks_behind_adds_no_entry_to_a_complete_range(
+    cluster: LocalCluster,
+) -> None:
+    append_lines(cluster)
+    until = get_time()
+    expected = read_range(cluster, until)
+    for node_id in cluster.node_ids:
+        cluster.set_fault(node_id, "withhold-votes")
+    cluster.change_configuration(
+        "--max-streams-per-member", 2000, submit_options=("--timeout", "2s"), expected_code=3
+    )
+    statuses = list(map(cluster.get_status, cluster.node_ids))
+    assert all((item["epoch"], item["uncommitted_entry_count"]) == (0, 1) for item in statuses)
+    with shift_clocks("-1d"):
+        restart_nodes(cluster)
+        assert append_lines(cluster)["certificate"]["header"]["epoch"] == 1
+    assert read_range(cluster, until) == expected
+    restart_nodes(cluster)
+    assert read_range(cluster, until) == expected
+    assert [row["position"] for row in run_client(cluster, "export", "--since", until)] == [2]
 
 
 @pytest.mark.parametrize(("closing_days", "recovery_offset"), [(1, "+0d"), (0, "-1d")])
