@@ -95,7 +95,7 @@ class Verifier:
         epoch, time_ms = self._get_epoch(number), parse_time(proof["cutoff"])
         fields = DIGEST(self.ledger_id), U64(number), U64(time_ms), CHECKPOINT(checkpoint)
         verify_signatures(epoch.get_host_keys(), tag_message("cutoff", *fields), signatures)
-        require(len(signatures) > epoch.configuration["max_faulty"], "too few nodes signed")
+        require(len(signatures) >= epoch.get_quorum(), "too few nodes signed")
         if (header := self._end_headers.get(number)) is not None:
             end = self.epochs[number + 1].genesis_checkpoint
             is_inside = checkpoint["size"] < end["size"] or checkpoint == end

@@ -38,6 +38,6 @@ def test_only_the_original_cutoffs_of_two_epochs_verify(tmp_path: Path) -> None:
     for proof in first, second, first:
         assert_only_original_verifies(verifier, proof)
         signatures = proof["signatures"]
-        for altered in signatures[:2], signatures[:1] * 3, []:
+        for altered in signatures[:4], signatures[:1] * 5, []:
             with pytest.raises(InvalidError):
                 verifier.verify_document(proof | {"signatures": altered})

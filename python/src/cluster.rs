@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use nuvale_client::{
-    FileVerifier, Gap, InvalidLine, Line, Verdict, VerdictTally, read_document_group,
-    verify_cutoff, verify_receipt,
+    CutoffTracker, FileVerifier, Gap, InvalidLine, Line, Verdict, VerdictTally,
+    read_document_group, verify_cutoff, verify_receipt,
 };
 use nuvale_types::EpochChain;
 use pyo3::exceptions::PyTypeError;
@@ -68,8 +68,13 @@ impl Cluster {
             PyResult::Ok(Line { number, content: Bytes::from_owner(line?.extract::<Text>()?) })
         });
         let (mut verifier, mut tally) = (FileVerifier::with_list_checks(), VerdictTally::default());
+        let mut cutoffs = CutoffTracker::default();
         while let Some(group) = read_document_group(&mut lines)? {
-            let verify_group = |epochs: &mut _| verifier.verify_group(epochs, &group);
+            let verify_group = |epochs: &mut EpochChain| {
+                let mut verdicts = verifier.verify_group(epochs, &group);
+                verdicts.iter_mut().for_each(|verdict| _ = cutoffs.record_verdict(verdict, epochs));
+                verdicts
+            };
             record_verdicts(&mut tally, self.verify_with_epochs(py, verify_group)?)?;
             py.check_signals()?;
         }

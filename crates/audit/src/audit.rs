@@ -13,6 +13,7 @@ use nuvale_types::{Committee, Epoch, EpochChain, Height, VerifiedCertificate};
 use crate::block_times::BlockTimeChecker;
 use crate::chunk::CommittedBlock;
 use crate::copy::{Interruption, LedgerCopy};
+use crate::cutoffs::{CutoffChecker, FalseCutoff};
 use crate::evidence::find_evidence;
 use crate::expectations::{Contradiction, list_leaf_hashes};
 use crate::pipeline::{Pipeline, build_thread_pool};
@@ -86,6 +87,7 @@ impl Audit {
         let copies = self.sources.iter().zip(all_items).map(start_copy);
         let mut comparison = Comparison {
             copies: copies.collect::<Result<_, AuditError>>()?,
+            cutoffs: CutoffChecker::new(std::mem::take(&mut self.expectations.cutoffs)),
             expectations: self.expectations,
             totals: start.totals,
             totals_before_gap: None,
@@ -133,6 +135,7 @@ impl Audit {
                 .cloned()
                 .collect(),
             epochs: comparison.get_longest_copy().state().epochs().clone(),
+            unchecked_cutoffs: comparison.cutoffs.list_unchecked_times(),
             backward_time_positions: comparison.block_times.backward_positions,
             outcome,
         })
@@ -219,6 +222,7 @@ struct Comparison {
     totals_before_gap: Option<Totals>,
     earlier_offsets: BTreeMap<u64, LogOffset>,
     block_times: BlockTimeChecker,
+    cutoffs: CutoffChecker,
 }
 
 impl Comparison {
@@ -232,8 +236,12 @@ impl Comparison {
             {
                 return Err(self.report_contradiction(contradiction).into());
             }
+            let dated_blocks = self.block_times.record_block(&block);
+            if let Err(cutoff) = self.cutoffs.check_block(block.execution.checkpoint, &dated_blocks)
+            {
+                return Err(self.report_cutoff(FindingKind::FalseCutoff, cutoff).into());
+            }
             self.totals.payload_byte_count += payload_bytes as u64;
-            self.block_times.record_block(&block);
             self.totals.checkpoint = block.execution.checkpoint;
             show_progress(Progress { totals: self.totals, fraction: self.copies[0].fraction });
         }
@@ -257,7 +265,19 @@ impl Comparison {
                 }
                 Err(Finding::new(FindingKind::Truncated, size, description).into())
             }
-            _ => Ok(self.check_gaps()?),
+            _ => match self.cutoffs.find_beyond(longest_size) {
+                Some(cutoff) => Err(self.report_cutoff(FindingKind::Truncated, cutoff).into()),
+                None => Ok(self.check_gaps()?),
+            },
+        }
+    }
+
+    /// The finding has `kind`, unless a recovery may have dropped the cutoff's entries.
+    fn report_cutoff(&self, kind: FindingKind, cutoff: FalseCutoff) -> Finding {
+        let FalseCutoff { position, epoch, description } = cutoff;
+        match self.find_unproved_tail(epoch).filter(|start| *start <= position) {
+            Some(start) => Finding::new(FindingKind::LostTail, start, description),
+            None => Finding::new(kind, position, description),
         }
     }
 
@@ -281,6 +301,7 @@ impl Comparison {
         if end > self.totals.checkpoint.size {
             self.totals_before_gap.get_or_insert(self.totals);
             self.block_times.skip_gap();
+            self.cutoffs.skip_gap(end);
             self.totals.checkpoint.size = end;
             self.expectations.discard_prefix(end);
         }

@@ -11,24 +11,30 @@ pub(crate) struct BlockTimeChecker {
     /// The last dated block that has a leaf.
     last_block: Option<DatedBlock>,
     sealed_epoch: Option<Epoch>,
+    /// After the last block.
+    size: u64,
+    /// As in `CommittedState::find_legacy_time_size`.
+    legacy_size: Option<u64>,
     pub backward_positions: Vec<u64>,
 }
 
 impl BlockTimeChecker {
-    /// Takes the committed blocks in order.
-    pub fn record_block(&mut self, block: &ExecutedBlock) {
+    /// Takes the committed blocks in order, and returns those whose times `block` makes final.
+    pub fn record_block(&mut self, block: &ExecutedBlock) -> Vec<DatedBlock> {
         let (header, close) = (&block.full_block.block.header, block.execution.close_state);
         if self.sealed_epoch == Some(header.epoch) {
-            return;
+            return Vec::new();
         }
         self.sealed_epoch = block.execution.seal.as_ref().map(|_| header.epoch);
-        let legacy_size = match header.format_version.may_have_legacy_block_times() {
-            true => close.has_close().then_some(close.first_size),
-            false => Some(0),
-        };
-        for block in self.calculator.push_header(header, legacy_size) {
-            self.record_dated_block(block);
-        }
+        let start_size = std::mem::replace(&mut self.size, header.checkpoint.size);
+        self.legacy_size =
+            self.legacy_size.or(match header.format_version.may_have_legacy_block_times() {
+                true => close.has_close().then_some(close.first_size),
+                false => Some(start_size),
+            });
+        let dated_blocks = self.calculator.push_header(header, self.legacy_size);
+        dated_blocks.iter().for_each(|block| self.record_dated_block(*block));
+        dated_blocks
     }
 
     /// Call it where the audit passes blocks that no copy has.

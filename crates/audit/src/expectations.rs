@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use nuvale_execution::ExecutedBlock;
 use nuvale_types::{
-    Certificate, Checkpoint, Digest, Epoch, EpochChain, Height, Position, VerifiedCertificate,
+    Certificate, Checkpoint, Cutoff, Digest, Epoch, EpochChain, Height, Position,
+    VerifiedCertificate,
 };
 
 use crate::AuditError;
+use crate::cutoffs::ExpectedCutoff;
 
 /// The most distinct certificates in the receipts of one audit. Each takes about 1 KB of memory.
 pub const MAX_EXPECTED_CHECKPOINTS: usize = 4_000_000;
@@ -42,6 +44,7 @@ pub struct Expectations {
     pending_epoch_ends: BTreeMap<(u64, Digest), Arc<Expectation>>,
     /// The position at which a recovery has ended each known epoch whose tail is unproved (C6).
     pub(crate) unproved_tails: BTreeMap<Epoch, u64>,
+    pub(crate) cutoffs: Vec<ExpectedCutoff>,
 }
 
 impl Expectations {
@@ -67,12 +70,28 @@ impl Expectations {
             self.pending_blocks
                 .insert((certificate.header.epoch, block.height, block.digest), expectation);
         }
+        self.check_limits()
+    }
+
+    fn check_limits(&self) -> Result<(), AuditError> {
         let limits = [
             ("certificates", self.count, MAX_EXPECTED_CHECKPOINTS),
             ("entries", self.pending_leaves.len(), MAX_EXPECTED_LEAVES),
         ];
         let exceeded = limits.into_iter().find(|(_, count, limit)| count > limit);
         exceeded.map_or(Ok(()), |(what, _, limit)| Err(AuditError::TooManyReceipts { what, limit }))
+    }
+
+    /// Expects `cutoff`, which the voters of `epoch` have signed. It counts as a certificate.
+    pub fn insert_cutoff(
+        &mut self,
+        origin: &Arc<str>,
+        cutoff: Cutoff,
+        epoch: Epoch,
+    ) -> Result<(), AuditError> {
+        self.cutoffs.push(ExpectedCutoff { origin: origin.clone(), cutoff, epoch });
+        self.count += 1;
+        self.check_limits()
     }
 
     /// Expects that a copy which reaches the end of one of `epochs` has the same root there, and that no
@@ -95,7 +114,8 @@ impl Expectations {
 
     /// The size of the longest expected prefix.
     pub fn get_highest_size(&self) -> u64 {
-        self.pending_checkpoints.last_key_value().map_or(0, |((size, _), _)| *size)
+        let certified = self.pending_checkpoints.last_key_value().map(|((size, _), _)| *size);
+        self.cutoffs.iter().map(|it| it.cutoff.checkpoint.size).chain(certified).max().unwrap_or(0)
     }
 
     pub(crate) fn find_highest(&self) -> Option<Arc<Expectation>> {
@@ -118,7 +138,8 @@ impl Expectations {
         let mut ended =
             self.pending_blocks.iter().take_while(|(key, _)| key.0 < epochs.current().epoch());
         let mut earlier = self.pending_checkpoints.keys().take_while(|key| key.0 <= start.size);
-        earlier.all(|key| *key == (start.size, start.root))
+        self.cutoffs.is_empty()
+            && earlier.all(|key| *key == (start.size, start.root))
             && epoch_ends.all(|(_, it)| is_verified(it))
             && ended.all(|(_, it)| it.certificate.checkpoint().size <= start.size)
     }

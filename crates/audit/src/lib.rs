@@ -8,6 +8,7 @@ mod audit;
 mod block_times;
 mod chunk;
 mod copy;
+mod cutoffs;
 mod error;
 mod evidence;
 mod expectations;

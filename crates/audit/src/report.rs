@@ -3,7 +3,7 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_types::{Checkpoint, EpochChain, NodeId, Position, VerifiedEvidence};
+use nuvale_types::{BlockTime, Checkpoint, EpochChain, NodeId, Position, VerifiedEvidence};
 
 use crate::AuditCheckpoint;
 
@@ -18,6 +18,8 @@ pub struct Report {
     pub node_defects: Vec<NodeDefect>,
     /// The first positions at which a block is dated before its predecessor.
     pub backward_time_positions: Vec<u64>,
+    /// The expected cutoffs whose last entries have no block time in the audited blocks.
+    pub unchecked_cutoffs: Vec<BlockTime>,
     /// The epochs that the longest copy proves.
     pub epochs: EpochChain,
     /// Where a later audit can resume, or the first defect.
@@ -94,6 +96,8 @@ pub enum FindingKind {
     Fork,
     /// A receipt or a copy has blocks that a recovery has dropped, as its operators have signed that it may.
     LostTail,
+    /// A cutoff proof contradicts the ledger's checkpoints or block times.
+    FalseCutoff,
 }
 
 impl fmt::Display for FindingKind {
@@ -104,6 +108,7 @@ impl fmt::Display for FindingKind {
             Self::Truncated => "truncated",
             Self::Fork => "fork",
             Self::LostTail => "lost_tail",
+            Self::FalseCutoff => "false_cutoff",
         })
     }
 }

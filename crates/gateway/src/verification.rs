@@ -6,8 +6,8 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use nuvale_client::{
-    CutoffRelation, FileVerifier, InvalidLine, LineError, LineReader, Omissions, Verdict,
-    VerdictTally, read_document_group, run_on_new_thread,
+    CutoffRelation, CutoffTracker, FileVerifier, InvalidLine, LineError, LineReader, Omissions,
+    Verdict, VerdictTally, read_document_group, run_on_new_thread,
 };
 use nuvale_types::EpochChain;
 use serde::Serialize;
@@ -79,15 +79,21 @@ fn build_report(text: &Bytes, mut epochs: EpochChain) -> Result<Report, LineErro
         line => Some(line),
     });
     let (mut verifier, mut report) = (FileVerifier::with_list_checks(), Report::default());
-    let mut record_verdict = |verdict: Verdict| {
+    let mut cutoffs = CutoffTracker::default();
+    let mut record_verdict = |mut verdict: Verdict, epochs: &EpochChain| {
         report.has_unknown_epoch |= verdict.has_unknown_epoch();
-        report.cutoff_relations.extend(report.tally.cutoffs.find_relation(&verdict));
+        report.cutoff_relations.extend(cutoffs.record_verdict(&mut verdict, epochs));
         report.errors.extend(report.tally.record_verdict(verdict));
     };
     while let Some(group) = read_document_group(&mut lines)? {
-        verifier.verify_group(&mut epochs, &group).into_iter().for_each(&mut record_verdict);
+        let verdicts = verifier.verify_group(&mut epochs, &group);
+        verdicts.into_iter().for_each(|verdict| record_verdict(verdict, &epochs));
     }
-    verifier.finish_lists().into_iter().chain(nul_verdict).for_each(record_verdict);
+    verifier
+        .finish_lists()
+        .into_iter()
+        .chain(nul_verdict)
+        .for_each(|verdict| record_verdict(verdict, &epochs));
     let (is_valid, omissions) =
         (report.tally.check_validity().is_ok(), report.tally.find_omissions());
     Ok(Report { is_valid, omissions, ..report })

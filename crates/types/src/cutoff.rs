@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::votes::check_order;
 use crate::{
-    BlockTime, Checkpoint, Committee, Domain, Epoch, EpochChain, NodeSignature, Position,
+    BlockTime, Checkpoint, Committee, Domain, Epoch, EpochChain, NodeSignature, Position, Receipt,
     VerifyError,
 };
 
@@ -17,7 +17,7 @@ pub struct Cutoff {
 }
 
 impl Cutoff {
-    /// Whether the entry at `position` is before the cutoff.
+    /// Whether the entry at `position` is before the cutoff. For a receipt, use [`CutoffProof::includes`].
     pub fn includes(&self, position: Position) -> bool {
         position.0 < self.checkpoint.size
     }
@@ -36,9 +36,26 @@ impl Cutoff {
         let host_key = &committee.get_voter(signed.node_id)?.host_key;
         host_key.verify(&self.encode_signed_bytes(committee), &signed.signature)
     }
+
+    /// Like C4: the voters of `epoch` prove nothing beyond its end. No header precedes a closed time (T2).
+    pub fn check_epoch_end(&self, epoch: Epoch, epochs: &EpochChain) -> Result<(), VerifyError> {
+        let Ok(next) = epochs.get_committee(epoch.next()) else { return Ok(()) };
+        let end = next.genesis_block().checkpoint;
+        let is_beyond_end = self.checkpoint.size >= end.size && self.checkpoint != end;
+        if is_beyond_end && let Some(position) = epochs.find_unproved_tail(epoch) {
+            return Err(VerifyError::LostTail { epoch, position });
+        }
+        let end_time = epochs.proofs()[epoch.0 as usize].certificate.get_time();
+        if is_beyond_end || end_time.is_some_and(|end_time| self.time > end_time) {
+            return Err(VerifyError::InvalidEpochChange(
+                "the cutoff lies beyond the end of the epoch that signed it",
+            ));
+        }
+        Ok(())
+    }
 }
 
-/// A cutoff with the signatures of more than `max_faulty` voting nodes of `epoch`. It verifies offline
+/// A cutoff with the signatures of a quorum of the voting nodes of `epoch`. It verifies offline
 /// against the genesis configuration and the epoch proofs up to `epoch`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "CutoffProofFields", into = "CutoffProofFields")]
@@ -81,24 +98,19 @@ impl CutoffProof {
             return Err(VerifyError::Malformed("`cutoff` is not a whole millisecond".into()));
         }
         let committee = epochs.get_committee(self.epoch)?;
-        let (actual, required) = (self.signatures.len(), committee.quorums().max_faulty + 1);
+        let (actual, required) = (self.signatures.len(), committee.quorums().quorum);
         if actual < required {
             return Err(VerifyError::WrongSignatureCount { actual, required });
         }
         check_order(&self.signatures)?;
         self.signatures.iter().try_for_each(|it| self.cutoff.verify_signature(committee, it))?;
-        self.check_epoch_end(epochs).map(|()| self.cutoff)
+        self.cutoff.check_epoch_end(self.epoch, epochs).map(|()| self.cutoff)
     }
 
-    /// Like C4, so that retired keys prove nothing beyond their epoch. No header precedes a closed time (T2).
-    fn check_epoch_end(&self, epochs: &EpochChain) -> Result<(), VerifyError> {
-        let Ok(next) = epochs.get_committee(self.epoch.next()) else { return Ok(()) };
-        let (Cutoff { time, checkpoint }, end) = (self.cutoff, next.genesis_block().checkpoint);
-        let end_time = epochs.proofs()[self.epoch.0 as usize].certificate.get_time();
-        let is_within_epoch = (checkpoint.size < end.size || checkpoint == end)
-            && end_time.is_none_or(|end_time| time <= end_time);
-        is_within_epoch.then_some(()).ok_or(VerifyError::InvalidEpochChange(
-            "the cutoff lies beyond the end of the epoch that signed it",
-        ))
+    /// Whether the entry of `receipt` is before the cutoff. Verifies both against `epochs`, because a recovery
+    /// may have dropped the entries of either since it was last verified.
+    pub fn includes(&self, receipt: &Receipt, epochs: &EpochChain) -> Result<bool, VerifyError> {
+        receipt.verify(epochs)?;
+        Ok(self.verify(epochs)?.includes(receipt.position))
     }
 }

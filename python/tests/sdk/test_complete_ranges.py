@@ -76,7 +76,7 @@ def test_a_range_with_an_uncommitted_entry_is_refused(cluster: LocalCluster) -> 
             for command in ("export", "read", "list")
         ]
         pinned = run_client(cluster, "export", *bounds, "--node", leader_id, timeout_s=2)
-        # Two nodes suffice to sign a cutoff and a close record, but not to commit that.
+        # Two nodes suffice to sign a close record, but not to commit that.
         cutoff = run_client(cluster, "cutoff", bounds[1].removeprefix("--until="), timeout_s=3)
         results += [pinned, cutoff]
         cluster.start_nodes(stopped_ids)

@@ -2,15 +2,18 @@
 
 import asyncio
 import json
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime, timedelta, timezone
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 import nuvale
 
+from clock_support import recover_all_nodes
 from gateway_support import Gateway
 from support import BINARY, LocalCluster, run_command
 
@@ -123,3 +126,66 @@ def test_the_gateway_proves_a_cutoff_and_relates_receipts_to_it(cluster: LocalCl
     for query in "", "?time=yesterday", "?time=2999-01-01":
         response = gateway.send_request("GET", f"/cutoff{query}")
         assert response.parse_error()[:2] == (400, "invalid_request")
+
+
+def test_a_cutoff_of_dropped_entries_includes_no_entry_that_replaces_them(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    genesis, backup = tmp_path / "genesis/cluster.toml", tmp_path / "backup"
+    genesis.parent.mkdir()
+    shutil.copy(cluster.cluster_file, genesis)
+    cluster.create_client().open_stream().append(b"kept")
+    for node_id in cluster.node_ids:
+        cluster.stop_process(node_id)
+    shutil.copytree(cluster.directory / "nodes", backup)
+    cluster.start_all_nodes()
+    client = cluster.create_client(1)
+    writer = client.open_stream()
+    dropped = [writer.append(b"dropped") for _ in range(3)]
+    cutoff = client.prove_cutoff(get_next_time())
+    for node_id in cluster.node_ids:
+        cluster.stop_process(node_id)
+    shutil.rmtree(cluster.directory / "nodes")
+    backup.rename(cluster.directory / "nodes")
+    cutoff_file, receipt_file = tmp_path / "cutoff.json", tmp_path / "receipt.json"
+    receipt_file.write_text(dropped[-1].to_json())
+    recover_all_nodes(cluster, "--accept-unproved-tail", "--receipts", receipt_file)
+    cluster.start_all_nodes()
+    client = cluster.create_client(2)
+    late = client.open_stream().append(b"late")
+    assert late.position < cutoff.checkpoint.size
+
+    # The verifier has only the genesis, and learns of the recovery from the receipt.
+    message = "acknowledged entries of epoch 0 from position 1 on may be lost"
+    cutoff_file.write_text(cutoff.to_json())
+    identity = ["--cluster", cluster.cluster_file, "--key", cluster.get_key_file(2)]
+    entry = ["--stream", late.stream_id, "--sequence", late.sequence]
+    receipt_file.write_text(run_command(BINARY, "receipt", *identity, *entry))
+    verify = [BINARY, "verify", "--cluster", genesis, cutoff_file, receipt_file]
+    assert "is before" not in run_command(*verify, expected_code=1, expected_error=message)
+    current = client.prove_cutoff(get_next_time())
+    for proof, receipt in (cutoff, late), (current, dropped[0]):
+        with pytest.raises(nuvale.VerificationError, match=message):
+            proof.includes(receipt)
+    run_audit(cluster, cutoff_file, expected_code=1, expected_error="lost_tail")
+
+
+def run_audit(cluster: LocalCluster, proof_file: Path, **expectations: Any) -> Any:
+    identity = ["--cluster", cluster.cluster_file, "--key", cluster.directory / "auditor.key"]
+    options = ["--json", "--timeout", "50s", "--receipts", proof_file]
+    return json.loads(run_command(BINARY, "audit", *identity, *options, **expectations))
+
+
+def test_an_audit_recomputes_cutoffs_up_to_the_newest_entry(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    client, lines, proof_file = cluster.create_client(), [], tmp_path / "cutoffs.jsonl"
+    writer = client.open_stream()
+    for index in range(4):
+        lines.append(client.prove_cutoff(get_next_time()).to_json())
+        if index == 2:
+            cluster.change_configuration("--max-streams-per-member", 2000)
+        writer.append(b"entry")
+    lines.append(client.prove_cutoff(get_next_time()).to_json())
+    proof_file.write_text("\n".join(lines))
+    assert run_audit(cluster, proof_file)["unchecked_cutoffs"] == []

@@ -2,6 +2,7 @@
 
 mod archives;
 mod attachments;
+mod cutoffs;
 mod forks;
 mod harness;
 mod resume;

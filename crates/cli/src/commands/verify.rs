@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use indicatif::ProgressBar;
 use nuvale_api::epoch_file::read_epochs_from;
-use nuvale_client::{FileVerifier, InvalidLine, Omissions, ProvedFact, Verdict, VerdictTally};
+use nuvale_client::{
+    CutoffTracker, FileVerifier, InvalidLine, Omissions, ProvedFact, Verdict, VerdictTally,
+};
 use nuvale_types::{Cutoff, Entry, EpochChain};
 
 use crate::exit::ClassifyError;
@@ -48,12 +50,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         None => arguments.cluster.load_epochs()?,
     };
-    let mut verifier =
-        Verifier { epochs, shows_facts: arguments.show, tally: VerdictTally::default() };
+    let mut verifier = Verifier {
+        epochs,
+        shows_facts: arguments.show,
+        tally: VerdictTally::default(),
+        cutoffs: CutoffTracker::default(),
+    };
     for path in &arguments.files {
         verifier.verify_file(path)?;
     }
-    if verifier.tally.cutoffs.is_cutoff_after_leaves() {
+    if verifier.cutoffs.is_cutoff_after_leaves() {
         print_progress(format_args!(
             "warning: a cutoff applies only to later lines, so give it before the receipts"
         ));
@@ -83,6 +89,7 @@ struct Verifier {
     epochs: EpochChain,
     shows_facts: bool,
     tally: VerdictTally,
+    cutoffs: CutoffTracker,
 }
 
 impl Verifier {
@@ -103,14 +110,15 @@ impl Verifier {
     fn record_verdict(
         &mut self,
         path: &Path,
-        verdict: Verdict,
+        mut verdict: Verdict,
         progress: &ProgressBar,
     ) -> anyhow::Result<()> {
         let (path, line_number) = (path.display(), verdict.line_number);
         progress.inc(verdict.document_count);
-        let is_shown = self.shows_facts || matches!(verdict.fact, Some(ProvedFact::Cutoff(_)));
+        let relation =
+            self.cutoffs.record_verdict(&mut verdict, &self.epochs).map(|it| it.to_string());
+        let is_shown = self.shows_facts || matches!(verdict.fact, Some(ProvedFact::Cutoff { .. }));
         let fact = is_shown.then(|| describe_fact(&verdict)).flatten();
-        let relation = self.tally.cutoffs.find_relation(&verdict).map(|it| it.to_string());
         for description in fact.into_iter().chain(relation) {
             progress.suspend(|| print_line(format_args!("{path}:{line_number}: {description}")))?;
         }
@@ -152,7 +160,7 @@ fn describe_fact(verdict: &Verdict) -> Option<String> {
         ProvedFact::Prefix(old) => {
             format!("size {} with root {} is a prefix of {ledger}", old.size, old.root)
         }
-        ProvedFact::Cutoff(Cutoff { time, checkpoint }) => {
+        ProvedFact::Cutoff { cutoff: Cutoff { time, checkpoint }, .. } => {
             format!("the ledger has size {} at the cutoff {time}", checkpoint.size)
         }
         ProvedFact::BrokenEnclave { node_id, kind, epoch } => {

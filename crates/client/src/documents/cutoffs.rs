@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use anyhow::anyhow;
-use nuvale_types::{BlockTime, Cutoff, Position};
+use anyhow::{Context, anyhow};
+use nuvale_types::{BlockTime, Cutoff, Epoch, EpochChain, Position};
 use serde::Serialize;
 
 use super::{ProvedFact, Verdict};
@@ -15,6 +15,8 @@ pub struct CutoffTracker {
     cutoffs: BTreeMap<BlockTime, Cutoff>,
     /// Of the cutoffs that have each size, the earliest and the latest time.
     times_by_size: BTreeMap<u64, (BlockTime, BlockTime)>,
+    /// The cutoffs that are not compared with the end of their epoch yet.
+    cutoffs_by_open_epoch: BTreeMap<Epoch, Vec<Cutoff>>,
     has_leaves: bool,
     is_cutoff_after_leaves: bool,
 }
@@ -40,8 +42,17 @@ impl fmt::Display for CutoffRelation {
 }
 
 impl CutoffTracker {
-    /// Returns `None` unless `verdict` is on a valid receipt or inclusion proof, and a cutoff is known.
-    pub fn find_relation(&self, verdict: &Verdict) -> Option<CutoffRelation> {
+    /// Relates a valid receipt or inclusion proof to the known cutoffs, if there are any. `epochs` must
+    /// include those that `verdict` was verified with. Makes a valid verdict an error if it is on a cutoff
+    /// that contradicts an earlier one, or if `epochs` invalidate an earlier one.
+    pub fn record_verdict(
+        &mut self,
+        verdict: &mut Verdict,
+        epochs: &EpochChain,
+    ) -> Option<CutoffRelation> {
+        if let Err(error) = self.record_fact(verdict.fact.as_ref()?, epochs) {
+            (verdict.result, verdict.fact) = (Err(error), None);
+        }
         let Some(ProvedFact::Leaf { position, .. }) = verdict.fact else { return None };
         let earlier = self.times_by_size.range(..=position.0).next_back();
         let later = self.times_by_size.range(position.0 + 1..).next();
@@ -53,18 +64,36 @@ impl CutoffTracker {
         })
     }
 
-    /// Makes the verdict on a cutoff an error if that contradicts an earlier one.
-    pub(super) fn record_verdict(&mut self, verdict: &mut Verdict) {
-        match verdict.fact {
-            Some(ProvedFact::Cutoff(cutoff)) => {
+    fn record_fact(&mut self, fact: &ProvedFact, epochs: &EpochChain) -> anyhow::Result<()> {
+        self.check_epoch_ends(epochs)?;
+        match *fact {
+            ProvedFact::Cutoff { cutoff, epoch } => {
                 self.is_cutoff_after_leaves |= self.has_leaves;
-                if let Err(error) = self.insert_cutoff(cutoff) {
-                    (verdict.result, verdict.fact) = (Err(error), None);
-                }
+                self.insert_cutoff(cutoff)?;
+                self.cutoffs_by_open_epoch.entry(epoch).or_default().push(cutoff);
             }
-            Some(ProvedFact::Leaf { .. }) => self.has_leaves = true,
+            ProvedFact::Leaf { .. } => self.has_leaves = true,
             _ => {}
         }
+        Ok(())
+    }
+
+    /// A later line may prove the end of a cutoff's epoch. After an error, no earlier cutoff applies.
+    fn check_epoch_ends(&mut self, epochs: &EpochChain) -> anyhow::Result<()> {
+        let mut ended =
+            self.cutoffs_by_open_epoch.extract_if(..epochs.current().epoch(), |_, _| true);
+        let result = ended.try_for_each(|(epoch, cutoffs)| {
+            cutoffs.iter().try_for_each(|cutoff| {
+                cutoff.check_epoch_end(epoch, epochs).with_context(|| {
+                    format!(
+                        "the end of epoch {epoch} invalidates the earlier cutoff {}",
+                        cutoff.time
+                    )
+                })
+            })
+        });
+        drop(ended);
+        result.inspect_err(|_| *self = Self::default())
     }
 
     /// Whether a receipt preceded a cutoff, and so was not related to it.
@@ -82,7 +111,7 @@ impl CutoffTracker {
             {
                 return Err(anyhow!(
                     "size {} at {time} contradicts the valid cutoff {} with size {} and root {}: keep both \
-                     proofs, because more than max_faulty nodes have signed a false one",
+                     proofs, because one is false, or a recovery with an unproved tail has changed it",
                     checkpoint.size,
                     other.time,
                     other.checkpoint.size,

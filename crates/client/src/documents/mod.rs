@@ -54,7 +54,11 @@ pub enum ProvedFact {
         hash_only_count: u64,
     },
     Prefix(Checkpoint),
-    Cutoff(Cutoff),
+    Cutoff {
+        cutoff: Cutoff,
+        /// Of its signers.
+        epoch: Epoch,
+    },
     BrokenEnclave {
         node_id: NodeId,
         kind: EvidenceKind,
@@ -221,7 +225,9 @@ impl FileVerifier {
                         (Ok(Some(line)), Some(ProvedFact::Prefix(old_checkpoint)))
                     }
                 },
-                Ok(Checked::Cutoff(proof)) => (Ok(None), Some(ProvedFact::Cutoff(proof.cutoff))),
+                Ok(Checked::Cutoff(CutoffProof { cutoff, epoch, .. })) => {
+                    (Ok(None), Some(ProvedFact::Cutoff { cutoff, epoch }))
+                }
                 Ok(Checked::Evidence(verifier)) => {
                     verdicts.extend(self.finish());
                     verdicts.extend(self.start_evidence(line_number, *verifier));

@@ -5,7 +5,7 @@ use nuvale_types::StreamKey;
 use serde::Serialize;
 
 use super::coverage::{Coverage, Omissions};
-use super::{CutoffTracker, ProvedFact, Verdict};
+use super::{ProvedFact, Verdict};
 
 /// Further invalid lines are only counted.
 const MAX_REPORTED_ERRORS: u64 = 20;
@@ -20,8 +20,6 @@ pub struct VerdictTally {
     error_count: u64,
     #[serde(skip)]
     coverage: Coverage,
-    #[serde(skip)]
-    pub cutoffs: CutoffTracker,
 }
 
 #[derive(Serialize)]
@@ -32,8 +30,7 @@ pub struct InvalidLine {
 
 impl VerdictTally {
     /// Returns the verdict's error, if it has one that is to be reported.
-    pub fn record_verdict(&mut self, mut verdict: Verdict) -> Option<InvalidLine> {
-        self.cutoffs.record_verdict(&mut verdict);
+    pub fn record_verdict(&mut self, verdict: Verdict) -> Option<InvalidLine> {
         let Verdict { line_number, document_count, result, fact } = verdict;
         self.line_count += document_count;
         match fact {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nuvale_types::NodeId;
+use nuvale_types::{NodeId, Quorums};
 
 use crate::client::Node;
 use crate::{Client, Error, NodeError};
@@ -19,6 +19,18 @@ impl Client {
         &self,
         attempt: impl Fn(Node) -> Attempt,
     ) -> Result<T, Error> {
+        self.ask_until_count_agrees(|quorums| quorums.max_faulty + 1, attempt).await
+    }
+
+    /// Returns the first answer that `get_required_count` voting nodes have given.
+    pub(crate) async fn ask_until_count_agrees<
+        T: PartialEq,
+        Attempt: Future<Output = Result<T, NodeError>>,
+    >(
+        &self,
+        get_required_count: fn(Quorums) -> usize,
+        attempt: impl Fn(Node) -> Attempt,
+    ) -> Result<T, Error> {
         loop {
             let epoch = self.cluster().get_committee().epoch();
             let has_epoch_ended = || self.cluster().get_committee().epoch() > epoch;
@@ -32,7 +44,7 @@ impl Client {
                 }
             };
             tokio::select! {
-                result = self.collect_equal_answers(&attempt) => match result {
+                result = self.collect_equal_answers(get_required_count, &attempt) => match result {
                     Err(error) if has_epoch_ended() && !matches!(error, Error::Fork(_)) => {}
                     result => return result,
                 },
@@ -43,9 +55,10 @@ impl Client {
 
     async fn collect_equal_answers<T: PartialEq, Attempt: Future<Output = Result<T, NodeError>>>(
         &self,
+        get_required_count: fn(Quorums) -> usize,
         attempt: impl Fn(Node) -> Attempt,
     ) -> Result<T, Error> {
-        let required_count = self.cluster().get_committee().quorums().max_faulty + 1;
+        let required_count = get_required_count(self.cluster().get_committee().quorums());
         let mut answers = Vec::<(NodeId, T)>::new();
         let record_answer = |node_id, answer| {
             let equal = answers.iter().filter(|(_, other)| *other == answer);

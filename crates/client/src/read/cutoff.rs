@@ -32,7 +32,7 @@ impl Client {
                 answers.lock().insert(signed.node_id, (epoch, cutoff, signed));
                 Ok((epoch, cutoff))
             };
-            let agreed = self.ask_until_agreement(ask_node).await?;
+            let agreed = self.ask_until_count_agrees(|quorums| quorums.quorum, ask_node).await?;
             // A new epoch may need more signatures, or those of other nodes.
             if agreed.0 == epoch {
                 let answers = std::mem::take(&mut *answers.lock()).into_values();

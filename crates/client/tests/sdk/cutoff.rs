@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use nuvale_client::{
-    Error, FileVerifier, Line, NodeId, VerdictTally, format_self_contained_line, verify_cutoff,
+    CutoffTracker, Error, FileVerifier, Line, NodeId, format_self_contained_line, verify_cutoff,
 };
 use nuvale_types::fixtures::{derive_enclave_key, derive_host_key};
 use nuvale_types::{
@@ -59,12 +59,13 @@ async fn a_lying_node_changes_no_cutoff_in_any_epoch() {
 async fn a_forged_or_truncated_cutoff_is_invalid() {
     let epochs = MockCluster::start().await.cluster.get_epochs();
     let sign = |node_ids, derive_key| sign_cutoff(&epochs, (1000, 5), node_ids, derive_key);
-    let valid = sign(&[1, 3], derive_host_key);
+    let valid = sign(&[1, 2, 3], derive_host_key);
     assert!(is_valid(&epochs, &valid));
-    for node_ids in [&[][..], &[1], &[1, 1], &[3, 1], &[1, 4], &[1, 3, 9]] {
+    // Hardware enclaves tolerate 2 malicious hosts of 4, and a recovery follows the loss of 2.
+    for node_ids in [&[][..], &[1], &[1, 3], &[1, 1, 3], &[3, 2, 1], &[1, 3, 4], &[1, 2, 3, 9]] {
         assert!(!is_valid(&epochs, &sign(node_ids, derive_host_key)), "{node_ids:?}");
     }
-    assert!(!is_valid(&epochs, &sign(&[1, 3], derive_enclave_key)));
+    assert!(!is_valid(&epochs, &sign(&[1, 2, 3], derive_enclave_key)));
     let changes = [
         ("/cutoff", json!("1970-01-01T00:00:01.001Z")),
         ("/cutoff", json!("1970-01-01T00:00:01.0009Z")),
@@ -94,8 +95,9 @@ async fn retired_keys_prove_no_cutoff_beyond_their_epoch() {
     mock.lock_ledger().commit_entries(STREAM, &build_payloads("entry", 3));
     mock.lock_ledger().change_configuration(mock.genesis.clone());
     let epochs = mock.lock_ledger().chain.state.epochs().clone();
-    let results = [(1000, 3), (1001, 3), (1000, 4), (1000, 5)]
-        .map(|cutoff| is_valid(&epochs, &sign_cutoff(&epochs, cutoff, &[0, 1], derive_host_key)));
+    let results = [(1000, 3), (1001, 3), (1000, 4), (1000, 5)].map(|cutoff| {
+        is_valid(&epochs, &sign_cutoff(&epochs, cutoff, &[0, 1, 2], derive_host_key))
+    });
     assert_eq!(results, [true, false, false, false]);
 }
 
@@ -104,11 +106,35 @@ async fn valid_cutoffs_that_contradict_each_other_fail_a_verification() {
     let mut epochs = EpochChain::clone(&MockCluster::start().await.cluster.get_epochs());
     let cutoffs = [(20, 5), (20, 5), (30, 5), (20, 6), (20, 4), (10, 6), (40, 4), (10, 4), (40, 6)];
     let lines = cutoffs.map(|cutoff| {
-        let content = sign_cutoff(&epochs, cutoff, &[0, 1], derive_host_key).to_string().into();
+        let content = sign_cutoff(&epochs, cutoff, &[0, 1, 2], derive_host_key).to_string().into();
         Line { number: 1, content }
     });
-    let mut tally = VerdictTally::default();
+    let mut tracker = CutoffTracker::default();
     let verdicts = FileVerifier::default().verify_group(&mut epochs, &lines).into_iter();
-    let results = Vec::from_iter(verdicts.map(|verdict| tally.record_verdict(verdict).is_none()));
+    let results = Vec::from_iter(verdicts.map(|mut verdict| {
+        tracker.record_verdict(&mut verdict, &epochs);
+        verdict.result.is_ok()
+    }));
     assert_eq!(results, [true, true, true, false, false, false, false, true, true]);
+}
+
+#[tokio::test]
+async fn a_later_line_that_proves_the_end_of_an_epoch_invalidates_a_cutoff_of_its_retired_keys() {
+    let mock = MockCluster::start().await;
+    let mut epochs = EpochChain::clone(&mock.cluster.get_epochs());
+    let forged = sign_cutoff(&epochs, (1000, 9), &[0, 1, 2], derive_host_key).to_string();
+    mock.lock_ledger().change_configuration(mock.genesis.clone());
+    mock.lock_ledger().commit_entries(STREAM, &build_payloads("late", 1));
+    let (client, mut line) = (mock.build_client(), Vec::new());
+    let receipt = client.get_receipt(STREAM.stream_id, 0).await.unwrap().unwrap();
+    format_self_contained_line(&mut line, &receipt, &client.cluster().get_epochs()).unwrap();
+    let proof = verify_cutoff(&mut epochs, forged.as_bytes()).unwrap();
+    let mut tracker = CutoffTracker::default();
+    let results = [forged.into_bytes(), line.clone(), line].map(|content| {
+        let lines = [Line { number: 1, content: content.into() }];
+        let mut verdict = FileVerifier::default().verify_group(&mut epochs, &lines).remove(0);
+        (tracker.record_verdict(&mut verdict, &epochs), verdict.result.is_ok())
+    });
+    assert_eq!(results, [(None, true), (None, false), (None, true)]);
+    proof.includes(&receipt, &epochs).unwrap_err();
 }

@@ -49,7 +49,11 @@ fn build_cutoff_proof() -> CutoffProof {
     let message = cutoff.encode_signed_bytes(&COMMITTEE);
     let sign =
         |node_id| NodeSignature { node_id, signature: derive_host_key(node_id).sign(&message) };
-    CutoffProof { cutoff, epoch: Epoch(0), signatures: [1, 4, 6].map(NodeId).map(sign).into() }
+    CutoffProof {
+        cutoff,
+        epoch: Epoch(0),
+        signatures: [1, 2, 4, 5, 6].map(NodeId).map(sign).into(),
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use nuvale_audit::{Audit, Expectations};
-use nuvale_client::{FileVerifier, Verdict};
+use nuvale_client::{FileVerifier, ProvedFact, Verdict};
 
 use super::known_epochs::{KnownEpochs, has_epoch_conflict};
 use super::{Arguments, classify_error};
@@ -76,7 +76,11 @@ fn insert_verdicts(
             }
             false => "is invalid",
         };
-        let Verdict { line_number, result, .. } = verdict;
+        let Verdict { line_number, result, fact, .. } = verdict;
+        if let Some(ProvedFact::Cutoff { cutoff, epoch }) = fact {
+            expectations.insert_cutoff(&origin, cutoff, epoch)?;
+            receipt_count += 1;
+        }
         if let Some(line) =
             result.with_context(|| format!("line {line_number} of {path:?} {problem}"))?
         {

@@ -51,6 +51,13 @@ pub fn print_summary(report: &Report, duration: Duration, is_json: bool) -> anyh
             "warning: block times go backward at the positions {positions:?}"
         ));
     }
+    if let Some(time) = report.unchecked_cutoffs.first().filter(|_| report.outcome.is_ok()) {
+        print_progress(format_args!(
+            "warning: {} cutoffs from {time} on are unchecked, because their last entries have no \
+             block time in the audited blocks",
+            report.unchecked_cutoffs.len()
+        ));
+    }
     for (epoch, position) in report.epochs.iter_unproved_tails() {
         print_progress(format_args!(
             "warning: a recovery has ended epoch {epoch} at position {position}, and its operators \
@@ -101,6 +108,7 @@ fn build_json(report: &Report, duration: Duration) -> Value {
         "remedy": find_remedy(report),
         "bad_responses": Vec::from_iter(report.node_defects.iter().map(|defect| &defect.finding.description)),
         "backward_time_positions": report.backward_time_positions,
+        "unchecked_cutoffs": report.unchecked_cutoffs,
         "unproved_tails": Vec::from_iter(report.epochs.iter_unproved_tails().map(describe_tail)),
         "copies": Vec::from_iter(report.copies.iter().map(describe_copy)),
         "first_bad_position": finding.map(|finding| finding.position),
