@@ -15,7 +15,8 @@ A position is in every receipt and never differs. What was missing is a proof th
 | Fetch each entry's earliest certificate | One search per entry | Rejected. The original may have been a one-round certificate that no log has |
 | The headers around the boundary, up to a certificate | 4 to 18 headers in a prototype on 0.7.0 | Rejected, see below |
 | Those headers, and all later ones up to a close record | Unbounded | Rejected. Nothing closes periodically, so the first close after a time can be months later: 249 B per block |
-| Signatures of `f + 1` nodes on the time and the checkpoint | 633 B with 7 nodes | Chosen |
+| Signatures of `f + 1` nodes on the time and the checkpoint | 633 B with 7 nodes | Built first, and replaced, see below |
+| Signatures of a quorum on the same | 945 B with 7 nodes | Chosen |
 
 The headers were the first plan, and they look stronger because they need no new signature. They show one position at which block times cross the
 cutoff. That position is unique only while anchors never decrease. If all clocks are a year ahead for one append and are then corrected, times
@@ -25,13 +26,21 @@ maximum that no few headers prove. These options were judged by argument, and no
 
 The signed statement has none of those cases. A node signs only what `--until` would answer, after the close, so all honest nodes sign one value whatever the clocks did.
 
-## What it costs
+## Why a quorum
 
-- It rests on host keys, and not on enclave votes. Forging one takes `f + 1` faulty nodes, which can fork the ledger too.
-- Keys that a change has retired could sign any later time. The verifier therefore bounds a proof by the size and the time at which its epoch ended. A
-  recovery block has no time, so only the size bounds an epoch that a recovery has ended.
-- An audit does not recompute a cutoff from the blocks yet.
-- A quorum of signatures would make two contradicting proofs name `f + 1` nodes. It would also fail whenever `f + 1` nodes lack history, although `--until` works then.
+The first version took `f + 1` signatures, with the argument that so many faulty nodes can fork the ledger too. That is wrong twice. With hardware enclaves, four
+malicious hosts of seven cannot fork it, and three could forge a proof. And every recovery retires at least three host keys of one epoch, on machines that the operators
+no longer control. A recovery block has no time, so those keys could sign the old size for any future time, which makes every later payment late.
+
+With a quorum, a proof rests on the same bound as a receipt. The cost is availability: a closed time needed three nodes with the history, and now needs five, although `--until` still works with three.
+
+## A proof can become invalid
+
+The verifier bounds a proof by the size and the time at which its epoch ended. It first did so only when it read the proof. With no faulty node, this gave a wrong answer:
+prove size 4, recover from backups of size 1 with an unproved tail, and append. `verify cutoff.json receipt.json` learned of the recovery from the receipt, and still said that
+position 2 was before the cutoff. Python's `includes` compared positions in the same way. Both now check the proof against every epoch that the receipt proves.
+
+A quorum of retired host keys can still sign a false size within their epoch, and after a recovery for any time. `audit --receipts` finds that.
 
 ## Which size, after wrong clocks
 
@@ -42,7 +51,7 @@ misdated entry counts in the cycle in which it was really recorded.
 ## Measurements
 
 Seven nodes and the client on one 32-core machine with a load average of 57 to 113, in the development profile. Each is the whole command, as the
-median of 7 runs with their range, in ms.
+median of 7 runs with their range, in ms. The proofs had `f + 1` signatures.
 
 | `nuvale cutoff` | 107 entries, 292 blocks | 1,007,307 entries, 12,166 blocks |
 |---|---|---|

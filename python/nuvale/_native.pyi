@@ -62,7 +62,11 @@ class Cutoff:
     @property
     def checkpoint(self) -> Checkpoint: ...
     def includes(self, receipt: Receipt) -> bool:
-        """Whether the entry of `receipt` is before the cutoff."""
+        """Whether the entry of `receipt` is before the cutoff.
+
+        Raises:
+            VerificationError: Either proves a recovery that has dropped the entries of the other.
+        """
 
     def to_json(self) -> str:
         """One line that verifies with the genesis alone."""

@@ -12,8 +12,10 @@
 //! [`rejoin`] has the models of R1 to R4, and [`vote_writes`] that of the writes before a vote (S3).
 //! [`recovery_tail`] has the model of the reports that prove the tail of a recovery (C6).
 //! [`time_ranges`] has the model of block times and complete ranges (B3, T2 to T4).
+//! [`cutoff_proofs`] has the model of the signatures on a cutoff and of their verifier (T5).
 //! [`wipes`] has the model of concurrent wipes (J5).
 
+pub mod cutoff_proofs;
 mod leader_change;
 mod model;
 mod normal_case;
