@@ -1,12 +1,16 @@
 //! Calls the recovery's export and plan as the manual tells operators to, and checks each plan (C6).
 
-use nuvale_execution::Commit;
+use std::collections::{BTreeMap, BTreeSet};
+
 use nuvale_execution::fixtures::Tampering;
+use nuvale_execution::{Commit, Recovered};
 use nuvale_recovery::{
     Named, Plan, PlanOptions, RebuildError, Refusal, ReportKind, Survivor, SurvivorReport,
     UnprovedLog, UnprovedTail, build_report, get_min_survivor_count, plan_recovery,
 };
-use nuvale_types::{Committee, Configuration, Epoch, EpochChain, NodeId, NodeIdentity};
+use nuvale_types::{
+    Committee, Configuration, Epoch, EpochChain, Header, Height, NodeId, NodeIdentity, View,
+};
 
 use super::Survivors;
 use crate::host::Host;
@@ -51,6 +55,42 @@ impl Reports {
     fn count_complete_honest_logs(&self) -> usize {
         let honest = self.all.iter().filter(|report| Some(report.value.node_id) != self.faulty_id);
         honest.filter(|report| report.value.kind == ReportKind::Complete).count()
+    }
+
+    /// Whether these honest reports fit two runs that commit different blocks at `height` of `view`.
+    /// A report states no vote, so each node that has logged a block may have voted for it.
+    fn is_fork_undecidable(&self, view: View, height: Height) -> bool {
+        let epoch = self.committee.epoch();
+        let mut holders_by_digest = BTreeMap::<_, BTreeSet<_>>::new();
+        for Named { value: report, .. } in &self.all {
+            let Recovered { state, uncommitted_blocks, .. } = &report.recovered;
+            let headers = uncommitted_blocks.iter().map(|it| &it.block.header);
+            let certified = state.certificate().map(|certificate| &certificate.header);
+            // A later view, or a quorum's votes for one of the blocks, excludes the other.
+            let is_decisive = |header: &Header| {
+                header.epoch == epoch
+                    && (header.view > view
+                        || header.view == view && header.prepared.height >= height)
+            };
+            if state.get_epoch_and_height() >= (epoch, height)
+                || headers.clone().chain(certified).any(is_decisive)
+            {
+                return false;
+            }
+            for header in
+                headers.filter(|it| (it.epoch, it.view, it.height) == (epoch, view, height))
+            {
+                holders_by_digest
+                    .entry(header.compute_digest())
+                    .or_default()
+                    .insert(report.node_id);
+            }
+        }
+        // The lost nodes and the reports that C6 permits to be false may have voted for either block.
+        let unknown_count =
+            self.committee.quorums().node_count - get_min_survivor_count(&self.committee);
+        let threshold = self.committee.get_one_round_threshold();
+        holders_by_digest.values().filter(|it| it.len() + unknown_count >= threshold).count() > 1
     }
 
     /// `current` with the survivors that a pending change has removed (C7), and with `rekey` applied to each
@@ -224,14 +264,14 @@ impl Simulation {
             Refusal::UnconfirmedSnapshot { node_id, .. } => {
                 reports.find_kind(*node_id) == Some(ReportKind::Unproved)
             }
-            // With 4 nodes, one honest survivor and the lost nodes can have committed either block.
             Refusal::UnprovedTail(UnprovedTail::Fork(RebuildError::Ambiguous {
                 leader_id,
+                view,
+                height,
                 ..
             })) => {
                 self.environment.checker.may_conflict(committee.epoch(), *leader_id)
-                    && (has_faulty
-                        || committee.get_one_round_threshold() == committee.quorums().quorum)
+                    && (has_faulty || reports.is_fork_undecidable(*view, *height))
             }
             Refusal::Rebuild(
                 RebuildError::DisputedStreamHeads { .. }
