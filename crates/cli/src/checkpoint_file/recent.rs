@@ -131,7 +131,11 @@ fn read_certificate(path: &Path, epochs: &EpochChain) -> io::Result<Option<Verif
     loop {
         let text = fs::read(path)?;
         let parsed = serde_json::from_slice::<(u64, Certificate)>(&text).ok();
-        let certificate = parsed.and_then(|(_, parsed)| epochs.verify_certificate(parsed).ok());
+        // A certificate beyond the end of its epoch is no damage: it exposes a disaster recovery.
+        let certificate = parsed.and_then(|(_, parsed)| {
+            let committee = epochs.get_committee(parsed.header.epoch).ok()?;
+            parsed.verify(committee).ok()
+        });
         if certificate.is_some() || text == previous_text {
             return Ok(certificate);
         }
