@@ -62,6 +62,24 @@ Survivors without the proof would then show that the epoch is empty. It was mode
 An undecided fork drops both branches. Keeping one would save its entries half of the time, but a receipt of the other could then lie below the plan's size
 and verify offline.
 
+### A kept block that never committed
+
+A survivor that was cut off as the leader has uncertified blocks, and the lost nodes may have committed others at those positions. The first marked plans kept those
+blocks and checked only the size of a receipt, so the dropped receipt and one for the kept entry both verified offline.
+
+| Option | Result |
+|---|---|
+| Keep only certified blocks | Exact, but a ledger that has lost only its counters would lose its last acknowledged entries |
+| List the kept blocks in the epoch proof | Exact, but changes the encoding of every epoch proof |
+| Put the certified size into the nonce | Only the batch's digest is in the header, so a verifier would have to search for the value |
+| **Sign the count of uncertified entries in `timestamp_ms`** | A recovery block has no time, and a count is a time in 1970 like 0. A receipt of a kept block between the certified one and the last is refused offline, and an audit accepts it |
+
+### Reports that precede a known epoch
+
+`plan` first refused them, so backups from before the last change could not resume a ledger. Deleting `cluster.epochs.json` avoided the refusal, and with whole machine images
+also the mark. Continuing in the known epoch would keep clients' proofs valid, but no report has its stream heads, so a member could append a second entry with one sequence number.
+The plan now drops the known epochs with the mark. A header does not name its configuration, so the new epoch must share no node key with them.
+
 ### A machine that is restored with its counter
 
 Its state equals that of a machine that stopped earlier, so only a later signature of that node in other hands shows it. `plan` already read each report's newest
@@ -74,4 +92,5 @@ If every other survivor was down since the image, only a receipt remains. `Resto
 - After a second plan had ended an unstarted epoch, a simulated power loss restarted the lost hosts, which were a quorum of that epoch and committed in it. The assumption that lost nodes never run again
   is needed exactly when the tail is unproved, and the simulator now keeps it there.
 - A client whose checkpoint was dropped would have waited for a size that no node had. It now compares its checkpoints with each marked epoch end.
+- A killed client has its newest certificate only in a recent file, which it ignored as torn if the certificate lay beyond its epoch. It then continued without reporting the loss.
 - A restored backup with dropped blocks joined, voted, and never completed its history. Truncating it would destroy the only copy of lost entries, so the node refuses to start.

@@ -100,6 +100,7 @@ class Verifier:
             end = self.epochs[number + 1].genesis_checkpoint
             is_inside = checkpoint["size"] < end["size"] or checkpoint == end
             require(is_inside, f"{checkpoint} is beyond its epoch's end, {end}")
+            verify_kept_checkpoint(checkpoint, header)
             is_closed = header["view"] == 0 or time_ms <= header["timestamp_ms"]
             require(is_closed, f"cutoff is after the end of epoch {number}")
 
@@ -114,6 +115,7 @@ class Verifier:
         elif checkpoint != (end := self.epochs[header["epoch"] + 1].genesis_checkpoint):
             is_inside = header["view"] > 0 and checkpoint["size"] < end["size"]
             require(is_inside, f"{checkpoint} is not before its epoch's end, {end}")
+            verify_kept_checkpoint(checkpoint, self._end_headers[header["epoch"]])
         return checkpoint
 
     def verify_evidence(self, evidence: Json, following: Iterator[Json]) -> None:
@@ -248,8 +250,9 @@ def verify_recovery_header(header: Json, record: Json) -> None:
 
     has_unproved_tail = header["batch_list_digest"] == hash_batch_list(1)
     prepared = header["prepared"]
+    max_uncertified_count = prepared["checkpoint"]["size"] if has_unproved_tail else 0
     expected = {
-        "timestamp_ms": 0,
+        "timestamp_ms": min(header["timestamp_ms"], max_uncertified_count),
         "height": prepared["height"] + 1,
         "parent": prepared["digest"],
         "batch_list_digest": hash_batch_list(int(has_unproved_tail)),
@@ -258,6 +261,14 @@ def verify_recovery_header(header: Json, record: Json) -> None:
         require(header[name] == value, f"the recovery header's {name} is not {value}")
     size = prepared["checkpoint"]["size"] + 1
     require(header["checkpoint"]["size"] == size, f"the recovery header's size is not {size}")
+
+
+def verify_kept_checkpoint(checkpoint: Json, end_header: Json) -> None:
+    """A recovery header's `timestamp_ms` counts the last entries, which may replace others."""
+    parent = end_header["prepared"]["checkpoint"]
+    if end_header["view"] == 0 and checkpoint not in (parent, end_header["checkpoint"]):
+        is_certified = checkpoint["size"] <= parent["size"] - end_header["timestamp_ms"]
+        require(is_certified, f"{checkpoint} is in an unproved tail")
 
 
 def verify_fork(first: Json, second: Json, headers: list[Json], following: Iterator[Json]) -> None:

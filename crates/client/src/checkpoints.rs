@@ -118,17 +118,24 @@ impl Checkpoints {
     }
 
     /// C6: fails if a recovery of `epochs` with an unproved tail has ended the epoch of a tip below that tip.
-    /// No node can give a consistency proof for such a tip, or answer at its size.
-    pub fn check_unproved_tails(&mut self, epochs: &EpochChain) -> Result<(), Arc<Fork>> {
+    /// No node can give a consistency proof for such a tip, or answer at its size. A lower tip in that tail
+    /// may be in the ledger, and fails only as `refuted`, which a proof has shown to be no prefix of it.
+    pub fn check_unproved_tails(
+        &mut self,
+        epochs: &EpochChain,
+        refuted: Option<&TrustedCheckpoint>,
+    ) -> Result<(), Arc<Fork>> {
         let find_fork = |tip: &TrustedCheckpoint| {
             let certificate = tip.certificate.as_ref()?;
             let error = epochs.check_position(certificate).err();
             let lost_tail = Some(error.filter(|it| matches!(it, VerifyError::LostTail { .. }))?);
             let end = &epochs.find_recovery_proof(certificate.header.epoch)?.certificate;
             let end = epochs.verify_certificate(Certificate::clone(end)).ok()?;
-            Some(Fork { lower: end.into(), higher: tip.clone(), lost_tail })
+            let is_dropped = tip.checkpoint.size >= end.checkpoint().size || refuted == Some(tip);
+            is_dropped.then(|| Fork { lower: end.into(), higher: tip.clone(), lost_tail })
         };
-        self.tips.iter().find_map(find_fork).map_or(Ok(()), |fork| Err(self.record_fork(fork)))
+        let fork = self.tips.iter().chain(refuted).find_map(find_fork);
+        fork.map_or(Ok(()), |fork| Err(self.record_fork(fork)))
     }
 
     /// Records a certificate whose checkpoint is proved to extend `base`.

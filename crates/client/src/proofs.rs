@@ -53,12 +53,12 @@ impl Client {
     /// Tokio runtime, the background consistency proofs start with the next verified response.
     pub fn record_certificate(&self, certificate: &VerifiedCertificate) -> Result<(), Error> {
         self.record_extension(Checkpoint::empty(), certificate)?;
-        Ok(self.check_unproved_tails()?)
+        Ok(self.check_unproved_tails(None)?)
     }
 
-    fn check_unproved_tails(&self) -> Result<(), Arc<Fork>> {
+    fn check_unproved_tails(&self, refuted: Option<&TrustedCheckpoint>) -> Result<(), Arc<Fork>> {
         let epochs = self.cluster().get_epochs();
-        self.0.checkpoints.lock().check_unproved_tails(&epochs)
+        self.0.checkpoints.lock().check_unproved_tails(&epochs, refuted)
     }
 
     /// Records a certificate whose checkpoint is proved to extend `base`.
@@ -104,7 +104,7 @@ impl Node {
             let request = proto::GetEpochProofsRequest { known_epoch: known_epoch.0 };
             let proofs = self.rpc.get_epoch_proofs(request).await?.into_inner().proofs;
             let proofs = cluster.resolve_epoch_proofs(known_epoch, &proofs).await?;
-            self.client.check_unproved_tails()?;
+            self.client.check_unproved_tails(None)?;
             for proof in proofs {
                 let certificate =
                     cluster.get_certificate_cache().verify(&encode(&proof.certificate))?;
@@ -180,7 +180,7 @@ impl Node {
         };
         match Box::pin(self.get_prefix_of(new.checkpoint, old.checkpoint.size)).await {
             Ok(prefix) if prefix != old.checkpoint => {
-                self.client.check_unproved_tails()?;
+                self.client.check_unproved_tails(Some(old))?;
                 let fork = Fork::new(old.clone(), new.clone());
                 Err(self.client.0.checkpoints.lock().record_fork(fork).into())
             }

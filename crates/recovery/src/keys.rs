@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use nuvale_types::{Configuration, NodeId};
+use nuvale_types::{Configuration, Epoch, EpochChain, NodeId};
 
 use crate::{Refusal, ReportKind};
 
@@ -25,6 +25,23 @@ pub(crate) fn check_retired_keys(
         }
     }
     Ok(())
+}
+
+/// `next` takes the number of `dropped_epoch`, so a signature of a dropped epoch would be valid in a new one
+/// if they shared a node's key.
+pub(crate) fn check_dropped_keys(
+    known_epochs: &EpochChain,
+    dropped_epoch: Epoch,
+    next: &Configuration,
+) -> Result<(), Refusal> {
+    let dropped =
+        (dropped_epoch.0..).map_while(|epoch| known_epochs.get_committee(Epoch(epoch)).ok());
+    let kept = dropped.flat_map(|committee| &committee.configuration().nodes).find_map(|old| {
+        let mut nodes = next.iter_all_nodes();
+        nodes.find(|node| node.enclave_key == old.enclave_key || node.host_key == old.host_key)
+    });
+    let cause = "has the keys of a voter of a dropped epoch";
+    kept.map_or(Ok(()), |node| Err(Refusal::KeptKeys { node_id: node.id, cause }))
 }
 
 /// A node with lost state votes only after a commit (R3), so `next` needs a quorum without the standby

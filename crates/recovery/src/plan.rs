@@ -3,10 +3,10 @@
 
 use nuvale_execution::{SignedLoss, SnapshotId};
 use nuvale_types::{
-    Committee, Configuration, EpochChain, NodeId, RecoveryPlan, VerifiedCertificate,
+    Committee, Configuration, Epoch, EpochChain, NodeId, RecoveryPlan, VerifiedCertificate,
 };
 
-use crate::keys::{check_promoted_counters, check_retired_keys};
+use crate::keys::{check_dropped_keys, check_promoted_counters, check_retired_keys};
 use crate::lost_history::{describe_loss, find_lost_history};
 use crate::survivors::Survivors;
 use crate::{
@@ -113,19 +113,28 @@ pub fn plan_recovery(
     survivors.check_reported_certificates(&chain)?;
     causes.extend(survivors.list_voided_receipts(&chain));
     causes.extend(spare_count.clone().err());
-    if let Some(cause) = causes.first().filter(|_| !options.accepts_unproved_tail) {
-        return Err(Refusal::UnprovedTail(cause.clone()));
-    }
+    check_acceptance(&causes, options)?;
 
     let next = match pending.filter(|_| next_step != NextStep::StartNodes) {
         Some((configuration, _)) => configuration,
         None => select_configuration(&reported, &chain, &survivors, options)?,
     };
     let mut recovery = chain.build_plan(next.clone());
+    if let Some(epoch) = find_dropped_epoch(&recovery, &known_epochs) {
+        causes.push(UnprovedTail::DroppedEpoch(epoch));
+        check_acceptance(&causes, options)?;
+        // Otherwise the second plan ends `epoch` before any certificate.
+        if next_step != NextStep::PlanAgain {
+            check_dropped_keys(&known_epochs, epoch, &next)?;
+        }
+    }
     if !causes.is_empty() {
         recovery.mark_unproved_tail();
     }
-    check_known_epochs(&recovery, &known_epochs)?;
+    // With enough complete logs, no committed block conflicts with the chain below a dropped fork.
+    if causes.iter().any(|cause| !matches!(cause, UnprovedTail::Fork(_))) {
+        recovery.set_certified_size(chain.get_certified_size());
+    }
     let snapshot_id = chain.compute_snapshot_id(&recovery.validate(chain.epochs().current())?);
     let spare_report_count = spare_count.ok().filter(|_| causes.is_empty());
     warnings.extend(causes.into_iter().map(Warning::UnprovedTail));
@@ -188,14 +197,15 @@ fn select_configuration(
     Ok(next)
 }
 
-/// A plan for an epoch that has ended must start the same successor.
-fn check_known_epochs(plan: &RecoveryPlan, known_epochs: &EpochChain) -> Result<(), Refusal> {
-    match known_epochs.get_committee(plan.header.epoch.next()) {
-        Ok(known) if known.genesis_block().checkpoint != plan.header.checkpoint => {
-            Err(Refusal::ConflictingEpoch(known.epoch()))
-        }
-        _ => Ok(()),
-    }
+fn check_acceptance(causes: &[UnprovedTail], options: &PlanOptions<'_>) -> Result<(), Refusal> {
+    let cause = causes.first().filter(|_| !options.accepts_unproved_tail);
+    cause.map_or(Ok(()), |cause| Err(Refusal::UnprovedTail(cause.clone())))
+}
+
+/// The known successor of the plan's epoch, if the plan starts another one.
+fn find_dropped_epoch(plan: &RecoveryPlan, known_epochs: &EpochChain) -> Option<Epoch> {
+    let known = known_epochs.get_committee(plan.header.epoch.next()).ok()?;
+    (known.genesis_block().checkpoint != plan.header.checkpoint).then(|| known.epoch())
 }
 
 /// A node that the plan removes cannot start, so it gives no other node its blocks or a snapshot.

@@ -50,8 +50,6 @@ pub enum Refusal {
          its report, or give it new keys with --rekey"
     )]
     UnconfirmedCounter(NodeId),
-    #[error("the survivors' logs do not reach epoch {0}, which is known to have started")]
-    ConflictingEpoch(Epoch),
     #[error("the plan that started epoch {0} has another chain; pass the reports of that plan")]
     OtherChain(Epoch),
     #[error(
@@ -101,6 +99,12 @@ pub enum UnprovedTail {
          a node that has it"
     )]
     VoidedReceipt { name: String, epoch: Epoch, height: Height, size: u64 },
+    #[error(
+        "the survivors' logs do not reach epoch {0}, which is known to have started, so a plan drops \
+         that epoch and all later ones, with their changes of members and keys; add the report of a \
+         node that has reached it"
+    )]
+    DroppedEpoch(Epoch),
     /// A [`RebuildError::Ambiguous`].
     #[error("{0}")]
     Fork(RebuildError),

@@ -42,9 +42,7 @@ impl Cutoff {
         let Ok(next) = epochs.get_committee(epoch.next()) else { return Ok(()) };
         let end = next.genesis_block().checkpoint;
         let is_beyond_end = self.checkpoint.size >= end.size && self.checkpoint != end;
-        if is_beyond_end && let Some(position) = epochs.find_unproved_tail(epoch) {
-            return Err(VerifyError::LostTail { epoch, position });
-        }
+        epochs.check_unproved_tail(epoch, self.checkpoint)?;
         let end_time = epochs.proofs()[epoch.0 as usize].certificate.get_time();
         if is_beyond_end || end_time.is_some_and(|end_time| self.time > end_time) {
             return Err(VerifyError::InvalidEpochChange(

@@ -195,10 +195,10 @@ impl EpochChain {
         proof.certificate.header.is_recovery().then_some(proof)
     }
 
-    /// The position at which a recovery has ended `epoch`, if it may have dropped acknowledged entries (C6).
+    /// The position from which a recovery may have dropped or replaced acknowledged entries of `epoch` (C6).
     pub fn find_unproved_tail(&self, epoch: Epoch) -> Option<u64> {
         let proof = self.find_recovery_proof(epoch).filter(|proof| proof.has_unproved_tail())?;
-        Some(proof.certificate.header.prepared.checkpoint.size)
+        Some(proof.certificate.header.get_certified_size())
     }
 
     /// Each epoch for which [`Self::find_unproved_tail`] has a position, with that position.
@@ -258,6 +258,20 @@ impl EpochChain {
         self.check_position(&verified).map(|()| verified)
     }
 
+    /// C6: fails if `checkpoint` of `epoch` ends in an unproved tail, where the epoch's proof shows only
+    /// two checkpoints to be in the ledger: those of the recovery block and of its parent.
+    pub(crate) fn check_unproved_tail(
+        &self,
+        epoch: Epoch,
+        checkpoint: Checkpoint,
+    ) -> Result<(), VerifyError> {
+        let Some(position) = self.find_unproved_tail(epoch) else { return Ok(()) };
+        let end = &self.proofs[epoch.0 as usize].certificate.header;
+        let is_kept = checkpoint.size <= position
+            || [end.prepared.checkpoint, end.checkpoint].contains(&checkpoint);
+        is_kept.then_some(()).ok_or(VerifyError::LostTail { epoch, position })
+    }
+
     /// C4: checks that `verified` lies within the positions of its epoch.
     pub fn check_position(&self, verified: &VerifiedCertificate) -> Result<(), VerifyError> {
         let epoch = verified.header.epoch;
@@ -265,9 +279,7 @@ impl EpochChain {
         let end = self.get_committee(epoch.next()).ok().map(|next| next.genesis_block().checkpoint);
         let checkpoint = verified.checkpoint();
         let is_beyond_end = end.is_some_and(|end| checkpoint.size >= end.size && checkpoint != end);
-        if is_beyond_end && let Some(position) = self.find_unproved_tail(epoch) {
-            return Err(VerifyError::LostTail { epoch, position });
-        }
+        self.check_unproved_tail(epoch, checkpoint)?;
         if checkpoint.size < start || is_beyond_end {
             return Err(VerifyError::InvalidEpochChange(
                 "the certificate's size lies outside its epoch",

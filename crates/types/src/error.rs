@@ -46,7 +46,7 @@ pub enum VerifyError {
     #[error("invalid epoch change: {0}")]
     InvalidEpochChange(&'static str),
     #[error(
-        "the certificate covers entries that a disaster recovery has lost: the operators have signed \
+        "the certificate covers entries that a disaster recovery may have lost: the operators have signed \
          that acknowledged entries of epoch {epoch} from position {position} on may be lost"
     )]
     LostTail { epoch: Epoch, position: u64 },

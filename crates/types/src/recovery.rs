@@ -24,6 +24,11 @@ impl Header {
     pub fn is_recovery(&self) -> bool {
         self.view == RECOVERY_VIEW
     }
+
+    /// The position at which the unproved tail of this recovery header starts.
+    pub fn get_certified_size(&self) -> u64 {
+        self.prepared.checkpoint.size.saturating_sub(self.timestamp_ms)
+    }
 }
 
 /// The nonce of a recovery block's batch is 0, or this if the reports do not prove that the plan keeps every
@@ -119,6 +124,13 @@ impl RecoveryPlan {
         self.header.batch_list_digest = hash_unproved_batch_list(self.header.epoch, &self.record);
     }
 
+    /// C6: states that no certificate covers the parent's entries from `certified_size` on, so that other
+    /// entries may have been acknowledged at their positions. Valid only with an unproved tail. A recovery
+    /// block has no time, and `timestamp_ms` has the count of those entries.
+    pub fn set_certified_size(&mut self, certified_size: u64) {
+        self.header.timestamp_ms = self.header.prepared.checkpoint.size - certified_size;
+    }
+
     pub fn has_unproved_tail(&self) -> bool {
         has_unproved_tail(&self.header, &self.record)
     }
@@ -131,6 +143,7 @@ impl RecoveryPlan {
             let mut expected = Self::new(committee, parent, record, inclusion_proof, checkpoint);
             if self.has_unproved_tail() {
                 expected.mark_unproved_tail();
+                expected.set_certified_size(header.get_certified_size());
             }
             *self == expected
         };

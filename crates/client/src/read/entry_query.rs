@@ -6,7 +6,7 @@ use std::time::Duration;
 use nuvale_api::{decode_hashes, proto};
 use nuvale_flow::{SaltSource, StreamQuery, get_queue_cost};
 use nuvale_types::merkle::{Frontier, RangeProof};
-use nuvale_types::{Digest, Entry, Position, StreamKey, VerifiedCertificate};
+use nuvale_types::{Digest, Entry, Position, StreamKey, VerifiedCertificate, VerifyError};
 
 use super::query::{PageRequest, Query, VerifiedPage};
 use crate::client::Node;
@@ -161,7 +161,15 @@ impl Node {
                 remaining.split_off_mut(..group.entry_count as usize).filter(|it| !it.is_empty());
             let members =
                 members.ok_or_else(|| NodeError::from_violation("a group has no entries"))?;
-            let certificate = self.verify_certificate(&group.certificate).await?;
+            let certificate =
+                match self.client.cluster().get_certificate_cache().verify(&group.certificate) {
+                    // C6: the entries keep the proof against `prefix`, which shows that they are in the ledger.
+                    Err(VerifyError::LostTail { .. }) => continue,
+                    Err(VerifyError::UnknownEpoch(_)) => {
+                        self.verify_certificate(&group.certificate).await?
+                    }
+                    result => result?,
+                };
             let leaves = members.iter().map(|entry| (entry.position.0, &entry.leaf_hash));
             let proof = verify_leaves(stream, leaves, &group.range_proof, certificate)?;
             members.iter_mut().for_each(|entry| entry.proof = proof.clone());

@@ -1,6 +1,7 @@
 //! C6: which reports count toward the proof of the tail, through `build_report` and `plan_recovery`.
 
 use nuvale_enclave::{Counter, LastVote};
+use nuvale_execution::LogRecord;
 use nuvale_recovery::{
     Named, NextStep, Plan, PlanOptions, Refusal, ReportKind, Survivor, SurvivorReport, UnprovedLog,
     UnprovedTail, build_report, get_min_survivor_count, plan_recovery,
@@ -214,4 +215,60 @@ fn a_marked_plan_ends_below_an_undecided_fork_and_clients_reject_both_branches_a
     let unmarked = EpochProof { certificate: certificate.into(), ..EpochProof::clone(&proof) };
     assert!(!unmarked.has_unproved_tail());
     assert_eq!(unmarked.verify(&build_committee(7, 1)).err(), Some(VerifyError::InvalidSignature));
+}
+
+fn certify_tip(branch: &Branch) -> Certificate {
+    build_certificate(&build_committee(7, 1), *branch.find_tip_header().unwrap(), 6)
+}
+
+/// The only survivor has led view 1 and was cut off. The lost nodes have committed another entry in view 2.
+#[test]
+fn a_dropped_receipt_below_the_size_of_a_marked_plan_does_not_verify() {
+    let certified = build_branch(&["a"]);
+    let middle = certified.add_pipelined_entry("b");
+    let kept = middle.add_pipelined_entry("c");
+    let dropped = certified.enter_view(View(2)).add_entries(&["x"]);
+    let mut replay = kept.start_replay();
+    replay.push_record(LogRecord::Certificate(certify_tip(&certified).into())).unwrap();
+    let mut reports = [export_intact_log(1, &kept)];
+    reports[0].value.recovered = replay.finish();
+
+    for receipt in [None, Some(&dropped)] {
+        let verify = |branch| certify_tip(branch).verify(&build_committee(7, 1)).unwrap();
+        let receipts = receipt.map(|it| Named { name: "receipt".into(), value: verify(it) });
+        let mut epochs = EpochChain::from_committee(build_committee(7, 1));
+        let plan = plan_with_epochs(&reports, receipts.as_slice(), epochs.clone(), true).unwrap();
+        assert_eq!(plan.recovery.header.prepared, kept.get_tip());
+        epochs.extend(sign_plan(&plan.recovery, 0..5)).unwrap();
+        let verify_tip = |branch| epochs.verify_certificate(certify_tip(branch)).err();
+        // The epoch proof does not distinguish `middle` from `dropped`, so only an audit accepts `middle`.
+        let lost = Some(VerifyError::LostTail { epoch: Epoch(0), position: 1 });
+        let errors = [&certified, &kept, &middle, &dropped].map(verify_tip);
+        assert_eq!(errors, [None, None, lost.clone(), lost]);
+    }
+}
+
+/// Every report precedes a committed change, whose proof the operators have.
+#[test]
+fn a_known_epoch_that_no_log_reaches_is_an_unproved_tail() {
+    let (committee, log) = (build_committee(7, 1), build_branch(&["a"]));
+    let reports = [0, 1, 2].map(|node_id| export_intact_log(node_id, &log));
+    let plan_after_change = |configuration, accepts_unproved_tail| {
+        let record = sign_configuration_record(&committee, configuration);
+        let sealed = log.add_control_record(ControlRecord::Configuration(record.into()));
+        let mut replay = sealed.start_replay();
+        replay.push_record(LogRecord::Certificate(certify_tip(&sealed).into())).unwrap();
+        let epochs = replay.finish().state.epochs().clone();
+        plan_with_epochs(&reports, &[], epochs, accepts_unproved_tail)
+    };
+    let refusal = plan_after_change(build_configuration(7, 2), false).unwrap_err();
+    assert!(matches!(refusal, Refusal::UnprovedTail(_)), "{refusal}");
+    let plan = plan_after_change(build_configuration(7, 2), true).unwrap();
+    assert_eq!((plan.recovery.header.epoch, plan.recovery.has_unproved_tail()), (Epoch(0), true));
+
+    // The dropped epoch has a node with keys of the plan, whose votes would count in the plan's epoch.
+    let mut configuration = build_configuration(7, 1);
+    configuration.nodes.push(build_node_identity(NodeId(100)));
+    let refusal = plan_after_change(configuration, true).unwrap_err();
+    assert!(matches!(refusal, Refusal::KeptKeys { node_id: NodeId(0), .. }), "{refusal}");
 }

@@ -340,7 +340,11 @@ impl fmt::Display for Proposal {
                 checkpoint.size, checkpoint.root
             )?;
             if plan.has_unproved_tail() {
-                writeln!(formatter, "UNPROVED TAIL: acknowledged entries beyond them may be lost")?;
+                let position = plan.header.get_certified_size();
+                writeln!(
+                    formatter,
+                    "UNPROVED TAIL: acknowledged entries from position {position} on may be lost"
+                )?;
             }
             writeln!(formatter, "carries the last {} blocks", self.carried_blocks().len())?;
         }

@@ -32,7 +32,10 @@ pub fn install_plan(options: &ProposalOptions) -> anyhow::Result<()> {
     // replace the saved ones.
     let mut epochs = proposal.epochs().clone();
     for proof in [Arc::new(proof)].iter().chain(known_epochs.proofs()) {
-        epochs.extend(proof.clone())?;
+        epochs.extend(proof.clone()).context(
+            "the plan drops an epoch of this machine's cluster.epochs.json; if the operators intend \
+             that, keep that file under another name for the audit, and install the plan again",
+        )?;
     }
     let cluster_file = options.cluster.get_cluster_file();
     install_loss(&proposal, &cluster_file)?;

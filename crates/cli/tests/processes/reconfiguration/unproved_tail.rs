@@ -119,3 +119,85 @@ async fn a_node_that_the_last_change_has_removed_resumes_the_ledger() {
     assert_eq!(get_numbers(&receipts, "position"), [0, 3]);
     cluster.verify_from_genesis(&receipts).await;
 }
+
+/// A process that is killed leaves its newest certificate only in a recent file, beside an older record.
+#[tokio::test]
+async fn a_client_that_was_killed_reports_the_loss_of_its_newest_checkpoint() {
+    let (mut cluster, [kept, lost]) = lose_last_write().await;
+    let ledger_id = kept["certificate"]["header"]["ledger_id"].as_str().unwrap();
+    let key_file = cluster.get_directory().get_member_key_file(MemberId(0));
+    let checkpoint_file = key_file.with_added_extension("checkpoint");
+    let text = fs::read_to_string(&checkpoint_file).unwrap();
+    let mut records: Value = serde_json::from_str(&text).unwrap();
+    let record = &mut records[ledger_id];
+    record["certificate"] = kept["certificate"].clone();
+    record["checkpoint"] = kept["certificate"]["header"]["checkpoint"].clone();
+    fs::write(&checkpoint_file, records.to_string()).unwrap();
+    let recent_file =
+        checkpoint_file.with_added_extension(format!("{ledger_id:.16}.recent-0.json"));
+    fs::write(recent_file, json!([2, lost["certificate"]]).to_string()).unwrap();
+
+    invoke_plan(&cluster, Some("its log was wiped or restored")).await;
+    let edits = cluster.generate_nodes(&[4, 5, 6]).await
+        + " --replace 0=4 --replace 2=5 --replace 3=6 --accept-unproved-tail";
+    install_plan(&cluster, &["0.report".into(), "1.report".into()], &edits).await;
+    cluster.start_and_wait().await;
+    let append = cluster.invoke_as_member(0, "append -").with_input("after the recovery");
+    append.expect_error(1, LOSS_MESSAGE).await;
+}
+
+/// Every node is restored as in `docs/backup.md`, from a backup that precedes a change.
+#[tokio::test]
+async fn backups_from_before_a_known_epoch_resume_the_ledger() {
+    let mut cluster = TestCluster::start(4).await;
+    let mut receipts = cluster.append_lines(0, "in the backups").await;
+    let node_ids = cluster.list_nodes();
+    cluster.stop_nodes(&node_ids).await.unwrap();
+    let back_up = |node_id: &NodeId| cluster.back_up_state(*node_id, &[StatePart::Data]).unwrap();
+    let backups = Vec::from_iter(node_ids.iter().map(back_up));
+    cluster.start_and_wait().await;
+    cluster.prepare_change("--revoke member:3").await;
+    cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
+    let mut lost = cluster.append_lines(1, "in epoch 1").await.remove(0);
+    let epoch_file = cluster.resolve_path("cluster.epochs.json");
+    lost["epoch_proofs"] = serde_json::from_slice(&fs::read(&epoch_file).unwrap()).unwrap();
+    save_receipt(&cluster, "lost.jsonl", &lost);
+    cluster.kill_all_nodes();
+    for (&node_id, backup) in node_ids.iter().zip(backups) {
+        cluster.roll_back_state(&backup).unwrap();
+        fs::write(cluster.get_state_path(node_id, StatePart::Data).join("restored"), "").unwrap();
+        invoke_export(&cluster, node_id, "").run().await.expect_exit_code(0);
+    }
+    let mut plan = "recovery plan --output plan.json --accept-unproved-tail".to_owned();
+    for node_id in &node_ids {
+        let rotate = format!("rotate --cluster-dir . --node {node_id}");
+        cluster.generate_part(&format!("{node_id}.toml"), &rotate).await;
+        plan += &format!(" --rekey {node_id}.toml {node_id}.report");
+    }
+    let output = cluster.invoke_as_operator(&plan).run().await.expect_exit_code(0);
+    assert!(output.stderr.contains("logs do not reach epoch 1"), "{}", output.stderr);
+    cluster.sign_with_quorum("plan.json").await;
+    let install = "recovery install plan.json";
+    cluster.invoke_as_operator(install).expect_error(1, "keep that file under another name").await;
+    fs::rename(epoch_file, cluster.resolve_path("dropped.epochs.json")).unwrap();
+    cluster.run_as_operator(install).await;
+    cluster.reload_epochs().unwrap();
+    for node_id in node_ids {
+        cluster.run_as_operator(&format!("keygen activate --cluster-dir . --node {node_id}")).await;
+    }
+    cluster.start_and_wait().await;
+    receipts.extend(cluster.append_lines(0, "after the recovery").await);
+    assert_eq!(get_numbers(&receipts, "position"), [0, 2]);
+    cluster.verify_from_genesis(&receipts).await;
+
+    cluster.invoke_as_operator("verify lost.jsonl").run().await.expect_exit_code(1);
+    let audit = "audit --timeout 60s --key auditor.key --receipts lost.jsonl";
+    cluster.invoke_as_operator(audit).expect_error(1, "(lost_tail)").await;
+    let append = cluster.invoke_as_member(1, "append -").with_input("after the recovery");
+    append.expect_error(2, "conflicts with a known epoch").await;
+    let key_file = cluster.get_directory().get_member_key_file(MemberId(1));
+    fs::remove_file(key_file.with_added_extension("checkpoint")).unwrap();
+    for position in [3, 4] {
+        assert_eq!(get_numbers(&cluster.append_lines(1, "again").await, "position"), [position]);
+    }
+}
