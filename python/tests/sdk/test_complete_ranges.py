@@ -58,13 +58,22 @@ def test_adjacent_ranges_that_end_now_have_each_entry_once(cluster: LocalCluster
     assert positions == [leaf.position for leaf in client.read(since=times[0], until=times[-1])]
 
 
-def test_a_range_with_an_uncommitted_entry_is_refused(cluster: LocalCluster) -> None:
+@pytest.mark.parametrize("is_quorum_reachable", [False, True])
+def test_a_range_with_an_uncommitted_entry_is_refused(
+    cluster: LocalCluster, is_quorum_reachable: bool
+) -> None:
+    cluster.wait_until_ready(cluster.node_ids)
     writer, since = cluster.create_client().open_stream(7), get_time()
     leader_id = cluster.run_status()["leader_id"]
-    stopped_ids = [(leader_id + offset) % 4 for offset in (1, 2)]
+    # A leader counts its own vote, so two nodes that only withhold theirs would not stop commits.
+    offsets = range(4) if is_quorum_reachable else (1, 2)
+    faulty_ids = [(leader_id + offset) % 4 for offset in offsets]
     with ThreadPoolExecutor() as executor:
-        for node_id in stopped_ids:
-            cluster.stop_process(node_id)
+        for node_id in faulty_ids:
+            if is_quorum_reachable:
+                cluster.set_fault(node_id, "withhold-votes")
+            else:
+                cluster.stop_process(node_id)
         append = executor.submit(writer.append, b"uncommitted")
         wait_until(
             lambda: cluster.get_status(leader_id)["uncommitted_entry_count"] > 0,
@@ -79,10 +88,13 @@ def test_a_range_with_an_uncommitted_entry_is_refused(cluster: LocalCluster) -> 
         # Two nodes suffice to sign a close record, but not to commit that.
         cutoff = run_client(cluster, "cutoff", bounds[1].removeprefix("--until="), timeout_s=3)
         results += [pinned, cutoff]
-        cluster.start_nodes(stopped_ids)
+        for node_id in faulty_ids:
+            cluster.stop_process(node_id)
+        cluster.start_nodes(faulty_ids)
         position = append.result().position
     assert all((result.returncode, result.stdout) == (3, "") for result in results)
-    assert "the time range is still open" in cutoff.stderr
+    if is_quorum_reachable:
+        assert "the time range is still open" in cutoff.stderr
     rows = read_lines(cluster, "export", *bounds)
     rows += read_lines(cluster, "export", bounds[1].replace("until", "since"))
     assert [row["position"] for row in rows] == [position]
