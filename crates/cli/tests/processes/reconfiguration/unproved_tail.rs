@@ -196,7 +196,10 @@ async fn backups_from_before_a_known_epoch_resume_the_ledger() {
     let append = cluster.invoke_as_member(1, "append -").with_input("after the recovery");
     append.expect_error(2, "conflicts with a known epoch").await;
     let key_file = cluster.get_directory().get_member_key_file(MemberId(1));
-    fs::remove_file(key_file.with_added_extension("checkpoint")).unwrap();
+    let ledger_id = lost["certificate"]["header"]["ledger_id"].as_str().unwrap();
+    for extension in ["checkpoint".to_owned(), format!("checkpoint.{ledger_id:.16}.epochs.json")] {
+        fs::remove_file(key_file.with_added_extension(extension)).unwrap();
+    }
     for position in [3, 4] {
         assert_eq!(get_numbers(&cluster.append_lines(1, "again").await, "position"), [position]);
     }
