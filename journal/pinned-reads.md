@@ -18,3 +18,9 @@ an answer. It now runs after a timeout too. The other nodes raise the client's c
 **Cost.** A member's pinned read of pages with bare hashes also reads them from `max_faulty` further nodes, as every other read does. A node that is behind, such
 as one with a full disk, serves only bounded reads. On a forked `enclave-only` ledger, a member's pinned read now reports the fork, so the tests that show both sides
 read as an auditor with `--count`.
+
+`list --stream --count` first failed with one node too, although each of its receipts is proved: it asked a quorum for the stream's length. If that takes
+500 ms, it now requests the last entry of its range, which proves that the range exists. Requesting it at once would add a payload to every such list.
+
+The copies cost most on a slow link. A member read about 4 MB of its own payloads and one bare hash over 3 Mbit/s: 11 s pinned in 0.7.0, 109 s pinned now, and 89 s and 109 s
+unpinned (one run each). `export` and `list` request no copy of a long page, and took 13 s and 15 s.

@@ -153,11 +153,10 @@ pub async fn list_receipts(
     let stream = StreamKey { stream_id: path?.0, member_id };
     let times = build_time_range(since, until)?;
     let header = build_range_header(times);
-    let reader = gateway.client.list_receipts(stream, from_sequence, times);
-    let read_page = move |(gateway, mut reader, count): (Arc<Gateway>, ReceiptReader, u64)| async move {
-        let receipts = reader.next_page(count).await?;
+    let reader = gateway.client.list_receipts(stream, from_sequence, times).limit_count(count);
+    let read_page = move |(gateway, mut reader): (Arc<Gateway>, ReceiptReader)| async move {
+        let receipts = reader.next_page(u64::MAX).await?;
         gateway.checkpoint_saver.save_checkpoint()?;
-        let remaining_count = count - receipts.len() as u64;
         let Some(start) = receipts.first().map(|it| it.entry.sequence) else { return Ok(None) };
         let chunks = match block_times {
             true => {
@@ -166,10 +165,9 @@ pub async fn list_receipts(
             }
             false => format_in_chunks(start, receipts, format_receipts),
         };
-        anyhow::Ok(Some((chunks, (gateway, reader, remaining_count))))
+        anyhow::Ok(Some((chunks, (gateway, reader))))
     };
-    let state = (gateway.clone(), reader, count.unwrap_or(u64::MAX));
-    let pages = mark_list(stream::try_unfold(state, read_page).try_flatten());
+    let pages = mark_list(stream::try_unfold((gateway.clone(), reader), read_page).try_flatten());
     Ok((header, stream_pages(&gateway, connection, pages).await?).into_response())
 }
 

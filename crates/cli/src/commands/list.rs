@@ -50,7 +50,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         None => client.get_member_id().await.context("name a member with --member")?,
     };
     let readers = match arguments.stream.map(|stream_id| StreamKey { member_id, stream_id }) {
-        Some(stream) => vec![client.list_receipts(stream, arguments.from_sequence, times)],
+        Some(stream) => vec![
+            client
+                .list_receipts(stream, arguments.from_sequence, times)
+                .limit_count(arguments.count),
+        ],
         None => client.list_member_receipts(member_id, times).await?,
     };
     let progress = start_progress_counter("receipts listed");

@@ -17,8 +17,14 @@ impl Client {
         from_sequence: u64,
         times: TimeRange,
     ) -> ReceiptReader {
-        let search =
-            SequenceSearch { client: self.clone(), stream, from_sequence, times, positions: None };
+        let search = SequenceSearch {
+            client: self.clone(),
+            stream,
+            from_sequence,
+            max_count: None,
+            times,
+            positions: None,
+        };
         ReceiptReader(StreamPager::new(search, CertificateChoice::Earliest))
     }
 
@@ -42,8 +48,14 @@ impl Client {
         let positions = self.find_positions(times).await?;
         let build_pager = |stream_id| {
             let (stream, positions) = (StreamKey { member_id, stream_id }, Some(positions.clone()));
-            let search =
-                SequenceSearch { client: self.clone(), stream, from_sequence: 0, times, positions };
+            let search = SequenceSearch {
+                client: self.clone(),
+                stream,
+                from_sequence: 0,
+                max_count: None,
+                times,
+                positions,
+            };
             StreamPager::new(search, choice)
         };
         Ok(self.list_streams(member_id).await?.into_iter().map(build_pager).collect())
@@ -80,6 +92,14 @@ impl StreamPager {
 pub struct ReceiptReader(StreamPager);
 
 impl ReceiptReader {
+    /// Call it before the first page. If a reader of one stream has no time range, and the stream has
+    /// `max_count` such receipts, it needs no quorum.
+    #[must_use]
+    pub fn limit_count(mut self, max_count: Option<u64>) -> Self {
+        self.0.search.iter_mut().for_each(|search| search.max_count = max_count);
+        self
+    }
+
     /// Returns up to `max_count` receipts, and none after the last. After an error or a cancellation,
     /// the next call continues at the same entry.
     pub async fn next_page(&mut self, max_count: u64) -> Result<Vec<Receipt>, Error> {

@@ -16,18 +16,48 @@ pub(super) struct SequenceSearch {
     pub client: Client,
     pub stream: StreamKey,
     pub from_sequence: u64,
+    pub max_count: Option<u64>,
     pub times: TimeRange,
     /// Those of `times`, if several streams share them.
     pub positions: Option<Vec<Range<u64>>>,
 }
 
 impl SequenceSearch {
-    /// Returns ascending ranges, some of which may be empty.
+    /// Returns ascending ranges with up to `max_count` sequence numbers, some of which may be empty.
     pub async fn find_sequences(&self) -> Result<Vec<Range<u64>>, Error> {
+        let mut ranges = self.find_unlimited_sequences().await?;
+        let mut remaining_count = self.max_count.unwrap_or(u64::MAX);
+        for range in &mut ranges {
+            range.end = range.end.min(range.start.saturating_add(remaining_count));
+            remaining_count -= range.end.saturating_sub(range.start);
+        }
+        Ok(ranges)
+    }
+
+    /// The stream's length. If no quorum answers soon, it may instead be the end of the first `max_count`
+    /// sequence numbers, which the last of their entries proves.
+    async fn find_sufficient_length(&self) -> Result<u64, Error> {
+        let (client, stream) = (&self.client, self.stream);
+        let prove_end = async {
+            let end = self.from_sequence.checked_add(self.max_count?)?;
+            tokio::time::sleep(SLOW_SEARCH_DURATION.min(client.0.options.timeout / 4)).await;
+            let entries =
+                client.find_entries(stream, end.checked_sub(1)?, 1, CertificateChoice::Newest);
+            Box::pin(entries).await.ok()?.pop()?;
+            // C7: `max_count` does not count the entries of a former member.
+            (client.get_visible_start().0 == 0).then_some(end)
+        };
+        tokio::select! {
+            result = client.find_stream_length(stream) => result,
+            Some(end) = prove_end => Ok(end),
+        }
+    }
+
+    async fn find_unlimited_sequences(&self) -> Result<Vec<Range<u64>>, Error> {
         let times = self.times;
         let positions = match &self.positions {
             None if !times.is_bounded() => {
-                match self.client.find_stream_length(self.stream).await {
+                match self.find_sufficient_length().await {
                     // C7: the stream's last entry may be the former member's.
                     Err(Error::Refused { .. }) if self.client.get_visible_start().0 > 0 => {
                         self.client.find_positions(times).await?

@@ -152,3 +152,26 @@ async fn a_pinned_node_alone_gives_only_proved_answers() {
         [bare_hash.err(), ledger_end.err(), absent_entry.err(), stream_ids.err(), time_range.err()];
     assert!(errors.iter().all(|it| matches!(it, Some(Error::Timeout { .. }))), "{errors:?}");
 }
+
+#[tokio::test]
+async fn a_list_needs_a_quorum_only_if_its_count_exceeds_the_stream() {
+    let mock = start_with_shared_ledger().await;
+    let list_sequences = async |timeout, count| {
+        let reader =
+            build_pinned_client(&mock, timeout).list_receipts(STREAM, 6, TimeRange::default());
+        let (mut reader, mut sequences) = (reader.limit_count(Some(count)), Vec::new());
+        while let receipts @ [_, ..] = &reader.next_page(u64::MAX).await?[..] {
+            sequences.extend(receipts.iter().map(|receipt| receipt.entry.sequence));
+        }
+        Ok::<_, Error>(sequences)
+    };
+    for (count, end) in [(0, 6), (2, 8), (3, 9), (4, 9), (u64::MAX, 9)] {
+        let sequences = list_sequences(Duration::from_secs(60), count).await.unwrap();
+        assert_eq!(sequences, Vec::from_iter(6..end));
+    }
+    mock.set_all_behaviors(&Behavior::Recovering);
+    mock.set_behavior(0, hide_positions(None));
+    assert_eq!(list_sequences(Duration::from_secs(20), 3).await.unwrap(), [6, 7, 8]);
+    let result = list_sequences(Duration::from_secs(2), 4).await;
+    assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
+}
