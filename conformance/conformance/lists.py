@@ -2,6 +2,7 @@
 
 import re
 from dataclasses import dataclass, field
+from itertools import islice, takewhile
 
 from .encoding import require
 
@@ -24,6 +25,8 @@ class Run:
     has_end: bool = False
     resume_index: int | None = None
     """Where a list continues after a gap without a marker."""
+    is_gap_permitted: bool = False
+    """Whether that list's last line has no count marker, as before release 0.8.0."""
 
 
 @dataclass
@@ -52,6 +55,10 @@ class ListChecker:
         if run:
             run.line_count += 1
             run.has_end = line.rstrip().endswith(b" \t }")
+            if run.has_end and preceding_count is None:
+                earlier_runs = islice(reversed(runs), 1, None)
+                for earlier in takewhile(lambda it: it.resume_index is not None, earlier_runs):
+                    earlier.is_gap_permitted = True
 
     def check_completeness(self) -> None:
         """Call it at the end of the file."""
@@ -74,5 +81,5 @@ def apply_run(open_lists: list[tuple[int, int]], run: Run) -> list[tuple[int, in
     remaining = [(index, target) for index, target in open_lists if index not in reached]
     targets = [target for index, target in open_lists if index in reached]
     target = max([run.resume_index or 0, *targets])
-    is_complete = run.has_end and target <= run.next_index
+    is_complete = run.is_gap_permitted or run.has_end and target <= run.next_index
     return remaining if is_complete else [*remaining, (run.next_index, target)]

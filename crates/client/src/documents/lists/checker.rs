@@ -29,6 +29,8 @@ struct ListGroup {
     current_list: Option<OpenList>,
     /// By the index that they lack. A later list can supply it.
     interrupted_lists: BTreeMap<u64, OpenList>,
+    /// The keys in `interrupted_lists` of the gaps that `current_list` has continued after.
+    gap_indexes: Vec<u64>,
 }
 
 impl ListGroup {
@@ -41,6 +43,10 @@ impl ListGroup {
             let is_gap = !markers.is_start && self.next_index < Some(index);
             let is_resumed = is_gap && self.current_list.is_some();
             self.interrupt_list(if is_resumed { index } else { 0 });
+            match is_resumed {
+                true => self.gap_indexes.extend(self.next_index),
+                false => self.gap_indexes.clear(),
+            }
             let list = OpenList { line_number, resume_index: 0 };
             (self.current_list, self.line_count) =
                 ((markers.is_start || is_resumed).then_some(list), 0);
@@ -66,8 +72,12 @@ impl ListGroup {
         }
     }
 
-    fn end_list(&mut self) {
+    fn end_list(&mut self, markers: Markers) {
         self.line_count = 0;
+        // Releases before 0.8.0 wrote no count marker, neither here nor after the gap of a time range.
+        for index in self.gap_indexes.drain(..).filter(|_| markers.preceding_count.is_none()) {
+            self.interrupted_lists.remove(&index);
+        }
         if let Some((list, next_index)) = self.current_list.zip(self.next_index) {
             // An earlier copy of this list may lack only its end marker.
             let earlier = self.interrupted_lists.remove(&next_index);
@@ -91,8 +101,11 @@ impl ListChecker {
     pub fn record_line(&mut self, line_number: u64, line: &[u8], key: ListKey, index: Option<u64>) {
         let markers = Markers::parse_line(line);
         let group = self.groups.entry(key).or_default();
-        if let Some(index) = index {
-            group.record_index(line_number, index, markers);
+        match index {
+            Some(index) => group.record_index(line_number, index, markers),
+            // The only line of a read without leaves must not end an earlier list.
+            None if markers.is_start => return,
+            None => {}
         }
         // A caller that trims a whole response removes the start marker of a complete list.
         if group.current_list.is_none() && markers.preceding_count > Some(group.line_count) {
@@ -100,7 +113,7 @@ impl ListChecker {
         }
         group.line_count += 1;
         if markers.is_end {
-            group.end_list();
+            group.end_list(markers);
         }
     }
 
@@ -121,8 +134,8 @@ impl ListChecker {
         }
         defects.sort();
         let build_error = |(line_number, defect)| {
-            let advice =
-                "If you selected or reordered its lines, remove their markers with `jq -c .`";
+            let advice = "If you selected or reordered its lines, remove their leading white space, \
+                for example with `jq -c .`";
             (line_number, anyhow!("{defect}. {advice}"))
         };
         defects.into_iter().map(build_error).collect()

@@ -55,15 +55,34 @@ fn only_the_whole_list_is_complete_among_selections_with_a_marker() {
     }
 }
 
+/// As releases 0.5.0 to 0.7.0 wrote it.
+fn write_list_without_counts(pages: &[Range<u64>]) -> Vec<String> {
+    let mut lines = write_list(pages);
+    lines[1..].iter_mut().for_each(|line| *line = line.trim_start().into());
+    lines
+}
+
 #[test]
-fn a_list_without_count_markers_is_checked_for_gaps_and_its_end() {
-    // As releases 0.5.0 to 0.7.0 wrote it.
-    let mut lines = write_range(0..50);
-    lines[49] = lines[49].trim_start().into();
-    assert_eq!(list_errors(&lines), [""; 0]);
-    assert!(list_errors(&lines[..1])[0].contains("request the rest"));
-    let errors = list_errors(&[&lines[..10], &lines[40..]].concat());
+fn a_list_without_count_markers_may_have_gaps_and_needs_its_end() {
+    for pages in [[0..3, 3..4, 4..9], [0..1, 5..8, 300..305], [2..6, 7..11, 12..13]] {
+        let lines = write_list_without_counts(&pages);
+        assert_eq!(list_errors(&lines), [""; 0]);
+        for line_count in 1..lines.len() {
+            let truncated = &lines[..line_count];
+            assert!(!list_errors(truncated).is_empty(), "{truncated:?}");
+            assert_eq!(list_errors(&[truncated, &lines].concat()), [""; 0]);
+        }
+    }
+}
+
+#[test]
+fn an_end_without_a_count_marker_permits_only_the_gaps_of_its_own_list() {
+    let lines = write_range(0..50);
+    let later = write_list_without_counts(&[50..52, 60..62]);
+    let errors = list_errors(&[&lines[..10], &lines[40..], &later].concat());
     assert!(matches!(&errors[..], [it] if it.contains("positions 10 to 39")), "{errors:?}");
+    assert_eq!(list_errors(&[&lines[..10], &lines[40..49], &later].concat()).len(), 2);
+    assert_eq!(list_errors(&[&lines[..10], &lines[40..], &later[1..]].concat()).len(), 1);
 }
 
 #[test]
