@@ -44,6 +44,9 @@ def verify_file(verifier: Verifier, file: Iterable[bytes]) -> Summary:
             verify_read(verifier, leaves, document)
             summary.hash_only_count += sum(len(leaf) == 2 for leaf in leaves)
             indexes[None].update(leaf["position"] for leaf in leaves)
+            for leaf in leaves:
+                if "sequence" in leaf:
+                    indexes[leaf["member_id"], leaf["stream_id"]].add(leaf["sequence"])
             checker.record_line(line, None, None)
             leaves = []
         elif "leaf_hash" in document and "certificate" not in document:

@@ -81,5 +81,5 @@ def apply_run(open_lists: list[tuple[int, int]], run: Run) -> list[tuple[int, in
     remaining = [(index, target) for index, target in open_lists if index not in reached]
     targets = [target for index, target in open_lists if index in reached]
     target = max([run.resume_index or 0, *targets])
-    is_complete = run.is_gap_permitted or run.has_end and target <= run.next_index
+    is_complete = run.is_gap_permitted or (run.has_end and target <= run.next_index)
     return remaining if is_complete else [*remaining, (run.next_index, target)]

@@ -2,7 +2,7 @@ from typing import NamedTuple
 
 
 class Gap(NamedTuple):
-    """The sequence numbers that are missing between two receipts of a stream.
+    """The sequence numbers that are missing between two entries of a stream.
 
     Without `member_id` and `stream_id`, the positions that are missing between two reads.
     """

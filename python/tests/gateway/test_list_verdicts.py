@@ -98,7 +98,26 @@ def test_a_selection_verifies_with_its_gaps(verifiers: Verifiers, lines: list[by
 def test_a_list_of_an_earlier_release_is_checked(verifiers: Verifiers, lines: list[bytes]) -> None:
     lines[-1] = lines[-1].lstrip()
     assert verifiers.verify_text(b"".join(lines)) == (0, [])
-    assert verifiers.verify_text(b"".join(lines[:10] + lines[40:])) is None
+    assert verifiers.verify_text(b"".join(lines[:-1])) is None
+    # A complete list of a time range with a gap had these bytes.
+    assert verifiers.verify_text(b"".join(lines[:10] + lines[40:])) == (0, [(10, 39)])
+    options = "--cluster", verifiers.gateway.cluster.directory, "--require-complete"
+    run_command(BINARY, "verify", *options, verifiers.path, expected_code=1)
+    assert verifiers.verify_text(b"".join(lines[:10] + lines[40:-1])) is None
+
+
+def test_an_empty_response_completes_no_truncated_read(
+    verifiers: Verifiers, gateway: Gateway, stream_id: int
+) -> None:
+    # One page has about 2 MiB.
+    response = gateway.put_entries(stream_id, 0, (b"x" * 50_000 + b"\n") * 100)
+    path = f"/entries?from={response.parse_positions()[0]}&count=100"
+    lines = gateway.send_request("GET", path).body.splitlines(keepends=True)
+    page_length = 1 + next(index for index, line in enumerate(lines) if b'"checkpoint"' in line)
+    assert page_length < len(lines)
+    empty_list = gateway.send_request("GET", f"/entries?from={2**40}").body
+    assert verifiers.verify_text(empty_list + b"".join(lines) + empty_list) == (0, [])
+    assert verifiers.verify_text(b"".join(lines[:page_length]) + empty_list) is None
 
 
 def test_joined_responses_get_one_verdict(
@@ -131,10 +150,11 @@ def test_a_time_range_with_a_gap_is_complete(cluster: LocalCluster, tmp_path: Pa
     restart_nodes(cluster)
     append_entries()
     verifiers = Verifiers(Gateway(cluster).start_process(), tmp_path / "lines.jsonl")
-    for route in ["/streams/0/entries", "/entries"]:
+    # A read by position lacks both the positions and their sequence numbers.
+    for route, gaps in [("/streams/0/entries", [(3, 5)]), ("/entries", [(3, 5), (3, 5)])]:
         path = f"{route}?until={date.today() + timedelta(30)}"
         lines = verifiers.gateway.send_request("GET", path).body.splitlines(keepends=True)
-        assert verifiers.verify_text(b"".join(lines)) == (0, [(3, 5)])
+        assert verifiers.verify_text(b"".join(lines)) == (0, gaps)
         assert verifiers.verify_text(b"".join(lines[: len(lines) // 2])) is None
         assert verifiers.verify_text(b"".join(lines[len(lines) // 2 :])) is None
 
@@ -154,9 +174,11 @@ def test_the_verdict_counts_payloads_that_were_replaced_by_hashes(
     for index in range(10, 40):
         leaf = json.loads(leaves[index])
         leaves[index] = json.dumps({key: leaf[key] for key in ("position", "leaf_hash")}).encode()
-    assert verifiers.verify_text(b"\n".join(leaves)) == (30, [])
+    assert verifiers.verify_text(b"\n".join(leaves)) == (30, [(10, 39)])
     text = b"\n".join(read_lines(0, 3) + read_lines(7, 5))
-    assert verifiers.verify_text(text) == (0, [(start + 3, start + 6)])
+    assert verifiers.verify_text(text) == (0, [(start + 3, start + 6), (3, 6)])
+    text = remove_markers([lines[0], lines[9], *read_lines(1, 8)])
+    assert verifiers.verify_text(text) == (0, [])
 
 
 @pytest.mark.parametrize("is_killed", [False, True])

@@ -152,7 +152,8 @@ fn describe_fact(verdict: &Verdict) -> Option<String> {
         ProvedFact::Leaf { position, leaf_hash, .. } => {
             format!("leaf hash {leaf_hash} is at position {position} of {ledger}")
         }
-        ProvedFact::Leaves { count, hash_only_count, .. } => {
+        ProvedFact::Leaves { count, coverage, .. } => {
+            let hash_only_count = coverage.hash_only_count;
             format!(
                 "the {count} leaves from this line on are in {ledger}; {hash_only_count} of them have only a leaf_hash"
             )

@@ -11,7 +11,7 @@ use nuvale_types::{
     VerifiedCertificate, VerifyError,
 };
 
-use super::claim::{Claim, Document, TreeClaim, parse_document};
+use super::claim::{Claim, Document, LeafContent, TreeClaim, parse_document};
 use crate::parallel::map_in_parallel;
 
 pub(super) enum Checked {
@@ -22,7 +22,7 @@ pub(super) enum Checked {
     Leaf {
         position: Position,
         leaf_hash: Digest,
-        has_content: bool,
+        content: LeafContent,
     },
     /// Of a [`TreeClaim::Range`], the proof is not verified yet.
     Certified {
@@ -49,8 +49,8 @@ pub(super) fn check_documents(
             proof.verify(epochs).map_err(|error| describe_error(&error, "cutoff"))?;
             Ok(Checked::Cutoff(proof))
         }
-        Claim::Leaf { position, leaf_hash, has_content } => {
-            Ok(Checked::Leaf { position, leaf_hash, has_content })
+        Claim::Leaf { position, leaf_hash, content } => {
+            Ok(Checked::Leaf { position, leaf_hash, content })
         }
         Claim::Certified { certificate, claim } => {
             let certificate = (certificates[certificate].as_ref())

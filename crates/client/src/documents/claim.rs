@@ -8,7 +8,7 @@ use nuvale_types::merkle::RangeProof;
 use nuvale_types::{
     BlockTime, Checkpoint, ConfigurationRecord, Cutoff, CutoffProof, Digest, Entry, Epoch,
     Evidence, EvidenceKind, Header, MemberId, NodeId, NodeSignature, Position, Salt,
-    SignedStatement, StreamId,
+    SignedStatement, StreamId, StreamKey,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -29,12 +29,20 @@ pub(super) enum Claim<'text> {
     Leaf {
         position: Position,
         leaf_hash: Digest,
-        has_content: bool,
+        content: LeafContent,
     },
     Certified {
         certificate: &'text str,
         claim: TreeClaim,
     },
+}
+
+/// What a line of `nuvale read` has besides its hash.
+#[derive(Clone, Copy)]
+pub(super) enum LeafContent {
+    Absent,
+    ConfigurationRecord,
+    Entry { stream: StreamKey, sequence: u64 },
 }
 
 /// A claim about the checkpoint that a certificate commits.
@@ -146,16 +154,17 @@ impl<'text> Fields<'text> {
             self.leaf_hash.is_some() && self.inclusion_proof.is_none(),
             "expected a receipt or proof with `certificate`, or evidence with `kind`"
         );
-        let content_hash = match self.configuration_record.take() {
-            Some(record) => Some(record.compute_leaf_hash()),
-            None => self.take_entry()?.as_ref().map(Entry::compute_leaf_hash),
+        let (content, content_hash) = if let Some(record) = self.configuration_record.take() {
+            (LeafContent::ConfigurationRecord, Some(record.compute_leaf_hash()))
+        } else if let Some(entry) = self.take_entry()? {
+            let stream = StreamKey { member_id: entry.member_id, stream_id: entry.stream_id };
+            let content = LeafContent::Entry { stream, sequence: entry.sequence };
+            (content, Some(entry.compute_leaf_hash()))
+        } else {
+            (LeafContent::Absent, None)
         };
         let leaf_hash = self.take_leaf_hash(content_hash)?;
-        Ok(Claim::Leaf {
-            position: take_field!(self.position),
-            leaf_hash,
-            has_content: content_hash.is_some(),
-        })
+        Ok(Claim::Leaf { position: take_field!(self.position), leaf_hash, content })
     }
 
     fn take_tree_claim(&mut self) -> anyhow::Result<TreeClaim> {

@@ -20,7 +20,7 @@ pub struct Omissions {
     pub gaps: Vec<Gap>,
 }
 
-/// The sequence numbers that are missing between two receipts of a stream, or without a stream, the
+/// The sequence numbers that are missing between two entries of a stream, or without a stream, the
 /// positions that are missing between two reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Gap {
@@ -45,9 +45,10 @@ impl fmt::Display for Gap {
     }
 }
 
-/// Takes memory per run of consecutive entries, and none per entry.
-#[derive(Default)]
-pub(super) struct Coverage {
+/// The positions and sequence numbers that documents prove. Takes memory per run of consecutive entries, and none per entry.
+#[derive(Clone, Debug, Default)]
+pub struct Coverage {
+    /// The leaves without an entry or a configuration record.
     pub hash_only_count: u64,
     /// The end of each run, by its stream and its start. No two runs of a stream are adjacent.
     run_ends: BTreeMap<(Option<StreamKey>, u64), u64>,
@@ -55,9 +56,15 @@ pub(super) struct Coverage {
 
 impl Coverage {
     /// `indexes` are sequence numbers of `stream`, or else positions.
-    pub fn record_run(&mut self, stream: Option<StreamKey>, indexes: Range<u64>) {
+    pub(super) fn record_run(&mut self, stream: Option<StreamKey>, indexes: Range<u64>) {
         let Range { mut start, mut end } = indexes;
         if start == end {
+            return;
+        }
+        // Most calls extend the stream's last run, which then needs no removal or insertion.
+        let last_run = self.run_ends.range_mut(..=(stream, u64::MAX)).next_back();
+        if let Some((_, run_end)) = last_run.filter(|(key, it)| key.0 == stream && **it == start) {
+            *run_end = end;
             return;
         }
         while let Some((&key, &run_end)) = (self.run_ends.range((stream, 0)..=(stream, end)))
@@ -70,7 +77,15 @@ impl Coverage {
         self.run_ends.insert((stream, start), end);
     }
 
-    pub fn find_omissions(&self) -> Omissions {
+    pub(super) fn merge_coverage(&mut self, other: Self) {
+        self.hash_only_count += other.hash_only_count;
+        other
+            .run_ends
+            .into_iter()
+            .for_each(|((stream, start), end)| self.record_run(stream, start..end));
+    }
+
+    pub(super) fn find_omissions(&self) -> Omissions {
         let pairs = self.run_ends.iter().zip(self.run_ends.keys().skip(1));
         let gaps = pairs.filter(|((left, _), right)| left.0 == right.0).map(
             |((_, &first), &(stream, next_start))| Gap {

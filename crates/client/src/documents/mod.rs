@@ -18,8 +18,8 @@ use nuvale_types::{
 };
 
 use self::check::{Checked, check_documents};
-use self::claim::TreeClaim;
-pub use self::coverage::{Gap, Omissions};
+use self::claim::{LeafContent, TreeClaim};
+pub use self::coverage::{Coverage, Gap, Omissions};
 pub use self::cutoffs::{CutoffRelation, CutoffTracker};
 use self::evidence::OpenEvidence;
 pub use self::groups::{Line, MAX_DOCUMENT_BYTES, read_document_group};
@@ -50,8 +50,7 @@ pub enum ProvedFact {
         /// The position of the first leaf, or 0 if there is none.
         start: Position,
         count: u64,
-        /// Those without an entry or a configuration record.
-        hash_only_count: u64,
+        coverage: Coverage,
     },
     Prefix(Checkpoint),
     Cutoff {
@@ -137,7 +136,7 @@ struct OpenRead {
     line_number: u64,
     start: Position,
     leaf_count: u64,
-    hash_only_count: u64,
+    coverage: Coverage,
     run: LeafRun,
 }
 
@@ -206,8 +205,8 @@ impl FileVerifier {
         let mut verdicts = Vec::new();
         for (line_number, checked) in results {
             let (result, fact) = match checked {
-                Ok(Checked::Leaf { position, leaf_hash, has_content }) => {
-                    verdicts.extend(self.push_leaf(line_number, position, leaf_hash, has_content));
+                Ok(Checked::Leaf { position, leaf_hash, content }) => {
+                    verdicts.extend(self.push_leaf(line_number, position, leaf_hash, content));
                     continue;
                 }
                 Ok(Checked::Certified { certificate, claim }) => match claim {
@@ -254,7 +253,7 @@ impl FileVerifier {
         line_number: u64,
         position: Position,
         hash: Digest,
-        has_content: bool,
+        content: LeafContent,
     ) -> Option<Verdict> {
         let is_next = self.open_read.as_ref().is_some_and(|read| read.run.ends_at(position.0));
         let interrupted = if is_next { None } else { self.finish() };
@@ -262,13 +261,19 @@ impl FileVerifier {
             line_number,
             start: position,
             leaf_count: 0,
-            hash_only_count: 0,
+            coverage: Coverage::default(),
             run: LeafRun::new(position.0),
         };
         let read = self.open_read.get_or_insert_with(start_read);
         read.run.push_leaf(hash);
         read.leaf_count += 1;
-        read.hash_only_count += u64::from(!has_content);
+        match content {
+            LeafContent::Absent => read.coverage.hash_only_count += 1,
+            LeafContent::ConfigurationRecord => {}
+            LeafContent::Entry { stream, sequence } => {
+                read.coverage.record_run(Some(stream), sequence..sequence.saturating_add(1));
+            }
+        }
         interrupted
     }
 
@@ -289,11 +294,11 @@ impl FileVerifier {
             })
         };
         let result = verify_run().map(|()| Some(CertifiedLine { certificate, leaf: None }));
-        let (line_number, start, count, hash_only_count) = read
-            .map_or((end_line_number, Position(0), 0, 0), |it| {
-                (it.line_number, it.start, it.leaf_count, it.hash_only_count)
+        let (line_number, start, count, coverage) = read
+            .map_or((end_line_number, Position(0), 0, Coverage::default()), |it| {
+                (it.line_number, it.start, it.leaf_count, it.coverage)
             });
-        let fact = result.is_ok().then_some(ProvedFact::Leaves { start, count, hash_only_count });
+        let fact = result.is_ok().then_some(ProvedFact::Leaves { start, count, coverage });
         Verdict { line_number, document_count: count + 1, result, fact }
     }
 }

@@ -40,9 +40,9 @@ impl VerdictTally {
                     .record_run(Some(stream), entry.sequence..entry.sequence.saturating_add(1));
             }
             Some(ProvedFact::Leaf { entry: None, .. }) => self.coverage.hash_only_count += 1,
-            Some(ProvedFact::Leaves { start, count, hash_only_count }) => {
+            Some(ProvedFact::Leaves { start, count, coverage }) => {
                 self.coverage.record_run(None, start.0..start.0 + count);
-                self.coverage.hash_only_count += hash_only_count;
+                self.coverage.merge_coverage(coverage);
             }
             _ => {}
         }
