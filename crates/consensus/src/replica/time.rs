@@ -29,9 +29,8 @@ impl Replica {
         }
     }
 
-    /// The node's time, if it rests on more than its own clock.
-    fn find_synchronized_time_ms(&self) -> Option<u64> {
-        self.environment.clock.is_synchronized().then(|| self.environment.get_wall_time_ms())
+    fn get_passed_time_ms(&self) -> u64 {
+        self.environment.clock.get_passed_time_ms(&self.config, self.environment.now())
     }
 
     /// B6: a rejoin record that names no view changes nothing, and V1 makes the leader propose it.
@@ -56,14 +55,22 @@ impl Replica {
     }
 
     pub(super) fn request_close(&mut self, until_ms: u64) {
-        self.close_collector.request_close(until_ms, self.environment.get_wall_time_ms());
+        self.close_collector.request_close(until_ms, self.get_passed_time_ms());
     }
 
     fn request_close_signatures(&mut self) {
-        let Some(clock_ms) = self.find_synchronized_time_ms() else { return };
         let (closed_until_ms, now) =
             (self.committed_state().close_state().until_ms, self.environment.now());
-        let Some(until_ms) = self.close_collector.poll_round(closed_until_ms, clock_ms, now) else {
+        if !self.close_collector.is_round_due(closed_until_ms, now)
+            || !self.environment.clock.is_synchronized()
+        {
+            return;
+        }
+        let (clock_ms, passed_ms) =
+            (self.environment.get_wall_time_ms(), self.get_passed_time_ms());
+        self.close_collector.request_upgrade_close(clock_ms, passed_ms);
+        let Some(until_ms) = self.close_collector.start_round(closed_until_ms, passed_ms, now)
+        else {
             return;
         };
         // A leader that omits the record is replaced (V1), so a second one would only fill the pool.
@@ -79,10 +86,10 @@ impl Replica {
         }
     }
 
-    /// T1: a voter signs once its time has reached `until_ms`.
+    /// T1: a voter signs once `until_ms` has passed.
     fn sign_close(&self, until_ms: u64) -> Option<Signature> {
         let (committee, host_key) = (&self.config.committee, &self.options.host_key);
-        (self.config.is_voter && self.find_synchronized_time_ms() >= Some(until_ms))
+        (self.config.is_voter && until_ms <= self.get_passed_time_ms())
             .then(|| CloseRecord::new(until_ms).sign(committee, self.config.node_id, host_key))
             .map(|signed| signed.signature)
     }

@@ -84,6 +84,18 @@ impl ClusterClock {
         self.adopted_offset_ms.is_some()
     }
 
+    /// T1: the highest time that has *passed*, or 0. It is this node's time, unless the clocks of a majority of
+    /// all voters have not reached that, apart from delays. A median can rest on only `f + 1` clocks.
+    pub fn get_passed_time_ms(&self, config: &EpochConfig, now: Timestamp) -> u64 {
+        let mut voters = Vec::from_iter(self.iter_voter_offsets(config, now));
+        voters.sort_unstable();
+        let majority_clock = voters.into_iter().nth_back(config.quorums().majority - 1);
+        majority_clock.filter(|_| self.is_synchronized()).map_or(0, |(offset_ms, _)| {
+            let time_ms = (now.as_millis() as u64).saturating_add_signed(offset_ms);
+            self.get_time_ms(now).min(time_ms.saturating_add_signed(MAX_DELAY_MS))
+        })
+    }
+
     pub fn get_offsets(&self) -> ClockOffsets {
         self.offsets_from_median.clone()
     }
@@ -159,15 +171,23 @@ impl ClusterClock {
         self.adopt_median(config, now);
     }
 
-    /// The median of `2f + 1` or more clocks lies between two correct ones.
-    fn adopt_median(&mut self, config: &EpochConfig, now: Timestamp) {
-        self.peers.retain(|node_id, _| config.committee.find_node(*node_id).is_some());
-        let peers = self.peers.iter().filter(|(_, peer)| now < peer.expires_at);
-        let mut voters: Vec<_> = peers
+    /// The offset of each voter whose clock this node knows.
+    fn iter_voter_offsets(
+        &self,
+        config: &EpochConfig,
+        now: Timestamp,
+    ) -> impl Iterator<Item = (i64, NodeId)> {
+        let peers = self.peers.iter().filter(move |(_, peer)| now < peer.expires_at);
+        peers
             .filter_map(|(id, it)| Some((it.find_offset_ms()?, *id)))
             .chain([(self.own_offset_ms, config.node_id)])
             .filter(|(_, node_id)| config.committee.get_voter(*node_id).is_ok())
-            .collect();
+    }
+
+    /// The median of `2f + 1` or more clocks lies between two correct ones.
+    fn adopt_median(&mut self, config: &EpochConfig, now: Timestamp) {
+        self.peers.retain(|node_id, _| config.committee.find_node(*node_id).is_some());
+        let mut voters = Vec::from_iter(self.iter_voter_offsets(config, now));
         if voters.len() <= 2 * config.quorums().max_faulty {
             self.offsets_from_median = ClockOffsets::default();
             return;
@@ -256,6 +276,33 @@ mod tests {
             build_clock(50_000, &[i64::MIN, 0, 0, 0, 0, 0]),
         ] {
             assert_eq!(clock.get_time_ms(NOW), 100_000);
+        }
+    }
+
+    /// Each peer's clock is unknown, correct or a minute ahead, and the own one is correct or ahead.
+    #[test]
+    fn a_future_time_passes_exactly_if_a_majority_of_all_clocks_is_ahead() {
+        let config = build_config(NodeId(0));
+        for combination in 0..2 * 3u32.pow(6) {
+            let states = (0..7).map(|index| combination / 3u32.pow(6 - index) % 3);
+            let offsets_ms =
+                Vec::from_iter(states.map(|it| [Some(0), Some(60_000), None][it as usize]));
+            let mut clock = build_clock(offsets_ms[0].unwrap(), &[]);
+            for (peer, offset_ms) in (0..).zip(&offsets_ms).skip(1) {
+                if let Some(offset_ms) = offset_ms {
+                    announce_clock(&mut clock, peer, (100_000, *offset_ms), NOW);
+                }
+            }
+            let known_count = offsets_ms.iter().flatten().count();
+            let ahead_count = offsets_ms.iter().filter(|it| **it == Some(60_000)).count();
+            let has_passed = |time_ms, now| clock.get_passed_time_ms(&config, now) >= time_ms;
+            assert_eq!(has_passed(100_000, NOW), known_count >= 5, "{offsets_ms:?}");
+            assert_eq!(
+                has_passed(160_000, NOW),
+                known_count >= 5 && ahead_count >= 4,
+                "{offsets_ms:?}"
+            );
+            assert!(!has_passed(160_000, NOW + ANNOUNCEMENT_LIFETIME), "{offsets_ms:?}");
         }
     }
 

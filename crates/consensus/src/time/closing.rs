@@ -34,34 +34,34 @@ impl CloseCollector {
     }
 
     /// Ignores a time that has not passed, which would otherwise displace those that have.
-    pub fn request_close(&mut self, until_ms: u64, clock_ms: u64) {
-        if until_ms <= clock_ms {
+    pub fn request_close(&mut self, until_ms: u64, passed_ms: u64) {
+        if until_ms <= passed_ms {
             self.requested_ms = self.requested_ms.max(until_ms);
         }
     }
 
     /// Requests the first close of a ledger of an earlier release. A tip that wrong clocks have dated ahead
     /// is replaced once by the present time.
-    fn request_upgrade_close(&mut self, clock_ms: u64) {
+    pub fn request_upgrade_close(&mut self, clock_ms: u64, passed_ms: u64) {
         if is_far_ahead(self.upgrade_until_ms, clock_ms) {
             self.upgrade_until_ms = clock_ms;
         }
-        self.request_close(self.upgrade_until_ms, clock_ms);
+        self.request_close(self.upgrade_until_ms, passed_ms);
     }
 
-    /// Returns the time for which to request signatures now.
-    pub fn poll_round(
+    pub fn is_round_due(&self, closed_until_ms: u64, now: Timestamp) -> bool {
+        now >= self.next_round_at && self.requested_ms.max(self.upgrade_until_ms) > closed_until_ms
+    }
+
+    /// Returns the time for which to request signatures, if one is open and not after `passed_ms`.
+    pub fn start_round(
         &mut self,
         closed_until_ms: u64,
-        clock_ms: u64,
+        passed_ms: u64,
         now: Timestamp,
     ) -> Option<u64> {
-        if now < self.next_round_at {
-            return None;
-        }
-        self.request_upgrade_close(clock_ms);
         let requested_ms = std::mem::take(&mut self.requested_ms);
-        let is_needed = |until_ms: u64| closed_until_ms < until_ms && until_ms <= clock_ms;
+        let is_needed = |until_ms: u64| closed_until_ms < until_ms && until_ms <= passed_ms;
         if !is_needed(requested_ms) {
             return None;
         }

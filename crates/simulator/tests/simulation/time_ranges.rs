@@ -137,6 +137,37 @@ fn two_faulty_nodes_close_no_future_time() -> Result<(), Violation> {
     Ok(())
 }
 
+/// `f` of the wrong clocks stand for faulty nodes. The median of the running nodes is then wrong.
+#[test]
+fn only_a_majority_of_all_voters_clocks_closes_a_future_time() -> Result<(), Violation> {
+    for (node_count, wrong_count, running_count) in [(4, 2, 3), (7, 3, 5), (9, 4, 7)] {
+        let mut simulation = start_cluster(Scenario::new(node_count, 0))?;
+        (running_count..node_count.into()).for_each(|host| simulation.stop_host(host));
+        (0..wrong_count).for_each(|host| simulation.set_clock_error(host, YEAR_MS));
+        simulation.run_for(Duration::from_secs(10))?;
+        simulation.request_close(0, simulation.get_wall_time_ms() + YEAR_MS as u64);
+        simulation.run_for(Duration::from_secs(3))?;
+        assert_eq!(simulation.get_closed_until_ms(), 0, "{node_count} nodes");
+        close_range(&mut simulation, 0)?;
+        (running_count..node_count.into()).for_each(|host| simulation.restart_host(host));
+        set_all_clocks(&mut simulation, 0)?;
+        assert!(append_entry(&mut simulation)? < simulation.get_wall_time_ms());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_minority_of_clocks_that_are_behind_prevents_no_close() -> Result<(), Violation> {
+    for (wrong_count, running_count) in [(3, 7), (1, 5)] {
+        let mut simulation = start_cluster(Scenario::new(7, 0))?;
+        (running_count..7).for_each(|host| simulation.stop_host(host));
+        (0..wrong_count).for_each(|host| simulation.set_clock_error(host, -HOUR_MS));
+        simulation.run_for(Duration::from_secs(10))?;
+        close_range(&mut simulation, 0)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn many_clients_cause_five_closes_per_second_and_a_future_time_delays_none() -> Result<(), Violation>
 {
