@@ -37,16 +37,12 @@ impl CloseState {
             .ok_or(VerifyError::InvalidBlock("timestamp_ms is below closed_until"))
     }
 
-    /// A state for a snapshot that is derived without the earlier blocks. `self` is the state after some later
-    /// block, `next` is the header after the snapshot, and `size` is the snapshot's. Replaying the later blocks from
-    /// the result gives `self`. If the highest close is among them, the result has the lowest possible time.
+    /// J6: the state of a snapshot of `size` leaves that is derived without the earlier blocks, from `self`, the
+    /// state after some later block. It keeps `first_size`, and has the lowest time, since the true one is unknown.
     #[must_use]
-    pub fn rewind(self, size: u64, next: &Header) -> Self {
-        if self.size < size || self.size == size && self.check_header(next).is_ok() {
-            return self;
-        }
+    pub fn rewind(self, size: u64) -> Self {
         let mut state = Self::default();
-        if self.first_size <= size {
+        if self.has_close() && self.first_size <= size {
             state.apply_close(1, self.first_size);
         }
         state

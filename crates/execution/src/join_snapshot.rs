@@ -42,6 +42,17 @@ impl CommittedState {
     pub fn compute_snapshot_id(&self) -> SnapshotId {
         SnapshotId::compute(self.committee().epoch(), self.tip, &self.streams, self.close_state)
     }
+
+    /// J4: the ID that a part of the history must reach. It omits the close state, which a snapshot after a
+    /// loss lacks (J6), and from which no node votes.
+    pub fn compute_history_id(&self) -> SnapshotId {
+        SnapshotId::compute(
+            self.committee().epoch(),
+            self.tip,
+            &self.streams,
+            CloseState::default(),
+        )
+    }
 }
 
 /// Its size depends on the number of streams and epochs, and not on the number of entries.

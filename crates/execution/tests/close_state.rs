@@ -143,21 +143,26 @@ fn snapshots_and_parts_of_a_replay_give_the_same_close_state() {
 }
 
 #[test]
-fn a_replay_from_a_derived_snapshot_gives_the_same_close_state() {
+fn a_replay_from_a_derived_snapshot_reaches_every_later_snapshot() {
     let (states, commits) = build_history(&mut ChainBuilder::new(build_committee(7, 1)));
+    let last_close_state = states.last().unwrap().close_state();
     for (end, later) in states.iter().enumerate() {
         for (start, state) in states[..end].iter().enumerate() {
-            let next = &commits[start].blocks[0].full_block.block.header;
             let derived = CommittedState::from_parts(
                 state.epochs(),
                 state.committee().epoch(),
                 state.tip(),
                 state.frontier().clone(),
                 state.streams().iter_heads().collect(),
-                later.close_state().rewind(state.frontier().size(), next),
+                last_close_state.rewind(state.frontier().size()),
             );
             let replayed = replay_commits(derived.unwrap(), &commits[start..end]).unwrap();
-            assert_eq!(replayed.close_state(), later.close_state(), "commits {start}..{end}");
+            assert_eq!(replayed.compute_history_id(), later.compute_history_id());
+            let (actual, expected) = (replayed.close_state(), later.close_state());
+            if expected.has_close() {
+                assert_eq!(actual.first_size, expected.first_size, "commits {start}..{end}");
+                assert!((1..=expected.until_ms).contains(&actual.until_ms), "{actual:?}");
+            }
         }
     }
 }

@@ -51,9 +51,13 @@ pub(crate) fn open_stores(
     let (mut stores, deferred): (Vec<_>, Vec<_>) =
         replay_parts(data_directory, &lock, &genesis, &snapshots, &options)?.into_iter().unzip();
     let last_store = stores.pop().expect("a log has a first part");
+    // J6: the state of an inserted part lacks `closed_until`, so no node may vote from it.
+    let parts = [LogPart::First].into_iter().chain(snapshots.iter().map(|(part, _)| *part));
     if let Some(&(last_part, _)) = snapshots.last()
         && matches!(deferred.last(), Some(None))
-        && stores.iter().any(|it| has_overtaken(&it.recovery, &last_store.recovery.recovered))
+        && (stores.iter().zip(parts))
+            .filter(|(_, part)| !matches!(part, LogPart::Inserted { .. }))
+            .any(|(it, _)| has_overtaken(&it.recovery, &last_store.recovery.recovered))
     {
         tracing::warn!(?last_part, "the history is newer than the log's last part: removing that");
         drop((stores, last_store, deferred));
@@ -70,7 +74,7 @@ pub(crate) fn open_stores(
             false => StoreRole::EarlierHistory,
         };
         let store = replayed.start_threads(lock.clone(), history, role, send_count)?;
-        let target = snapshot.state().compute_snapshot_id();
+        let target = snapshot.state().compute_history_id();
         history = Some(History { ledger: store.ledger.clone(), snapshot });
         let record_count = 0;
         writers.push(HistoryWriter {

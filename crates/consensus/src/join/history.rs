@@ -35,7 +35,7 @@ fn start_fetcher(state: &CommittedState, tip_header: Option<Header>) -> BlockFet
 }
 
 impl HistoryFetcher {
-    /// `recovered` is the history so far.
+    /// `recovered` is the history so far, and `target` is from [`CommittedState::compute_history_id`].
     pub fn new(recovered: &Recovered, target: SnapshotId) -> Self {
         let tip_header = recovered.list_committed_blocks().last().map(|block| block.header);
         Self {
@@ -127,7 +127,7 @@ impl HistoryFetcher {
         }
         let is_false = !was_complete
             && self.is_complete()
-            && at_target.as_ref().unwrap_or(&self.state).compute_snapshot_id() != self.target;
+            && at_target.as_ref().unwrap_or(&self.state).compute_history_id() != self.target;
         if is_false { Err(FalseSnapshotError(self.target)) } else { Ok(()) }
     }
 }

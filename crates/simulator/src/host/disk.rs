@@ -243,7 +243,7 @@ impl Disk {
         let History { snapshot, records, .. } = self.history.last()?;
         let state = self.get_initial_state(self.history.len() - 1, genesis);
         let (recovered, _) = replay_records(state, records).ok()?;
-        Some(HistoryFetcher::new(&recovered, snapshot.state().compute_snapshot_id()))
+        Some(HistoryFetcher::new(&recovered, snapshot.state().compute_history_id()))
     }
 
     pub fn append_history(&mut self, commit: &Commit, index: &mut Index) {

@@ -100,7 +100,7 @@ impl LedgerReader<'_> {
         let hashes = Subtree::cover_range(0..size).map(|subtree| self.get_subtree_hash(subtree));
         let frontier = Frontier::from_hashes(size, hashes.collect::<Result<_, _>>()?)
             .expect("there is one hash for each subtree");
-        let close_state = self.ledger.index.read().close_state.rewind(size, &header);
+        let close_state = self.ledger.index.read().close_state.rewind(size);
         if let Some(tip) = next_genesis.filter(|it| it.checkpoint.size == size) {
             return Ok(ParentState { epoch: epoch.next(), tip, frontier, close_state });
         }

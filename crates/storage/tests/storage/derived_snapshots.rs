@@ -106,3 +106,20 @@ fn an_unconfirmed_stream_head_gives_no_answer() {
     let entries = reader.read_stream(omitted, Some(0), 1, 0, u64::MAX);
     assert!(matches!(entries, Err(StorageError::MissingHistory)), "{entries:?}");
 }
+
+/// The last commit of the history can pass the joined snapshot. Its state lacks `closed_until` (T2).
+#[test]
+fn a_part_after_a_loss_never_replaces_the_joined_part() {
+    let (directory, history) = (tempdir().unwrap(), History::with_blocks(14));
+    install_join_snapshot(directory.path(), &build_snapshot(&history, 12)).unwrap();
+    let resume = JoinSnapshot::from_state(build_snapshot(&history, 5).state().clone());
+    let node = TestNode::open(directory.path(), build_options());
+    node.storage.history[0].insert_part(directory.path(), &resume).unwrap();
+    drop(node);
+    let mut node = TestNode::open(directory.path(), build_options());
+    node.storage.history[1].append_commits(&history.commits[5..]).unwrap();
+    drop(node);
+
+    let node = TestNode::open(directory.path(), build_options());
+    assert_eq!(node.storage.recovered.state.tip().height, Height(12));
+}

@@ -13,8 +13,8 @@ use nuvale_types::NodeId;
 
 use super::disaster::{format_export, install_plan};
 use super::lost_history::{
-    assert_selection_by_time, declare_loss, wait_for_complete_copies, wait_for_status,
-    write_index_snapshot,
+    assert_selection_by_time, declare_loss, restore_lost_log, wait_for_complete_copies,
+    wait_for_status, write_index_snapshot,
 };
 use crate::support::{TIMEOUT, TestCluster, decode_payload, wait_until};
 
@@ -168,6 +168,29 @@ async fn the_history_after_a_loss_is_copied_if_the_last_lost_block_is_readable()
     for node_id in [4, 5].map(NodeId) {
         wait_for_status(&cluster, node_id, |status| status.lost_entry_count == 1).await;
     }
+}
+
+/// Appends an entry, and closes the time up to its receipt's.
+async fn close_time(cluster: &TestCluster) {
+    let time = &cluster.append_lines(0, "before a close").await[0]["recorded_at"];
+    let cutoff = format!("cutoff --timeout 60s {}", time.as_str().unwrap());
+    cluster.invoke_as_auditor(&cutoff).run().await.expect_exit_code(0);
+}
+
+/// The survivors know only the later close, so the snapshot after the loss lacks the earlier one.
+#[tokio::test]
+async fn restored_blocks_between_two_close_records_are_copied() {
+    let mut cluster = TestCluster::start(4).await;
+    close_time(&cluster).await;
+    for payload in [DAMAGED_PAYLOAD].iter().chain(&["intact"; 200]) {
+        cluster.append_lines(0, payload).await;
+    }
+    close_time(&cluster).await;
+    recover_with_damage(&mut cluster, select_blocks).await;
+    assert_eq!(wait_for_lost_entry_count(&cluster).await, 1);
+    restore_lost_log(&mut cluster, NodeId(4)).await;
+    wait_for_status(&cluster, NodeId(5), |status| status.lost_entry_count == 0).await;
+    cluster.invoke_as_auditor("audit --node 5").run().await.expect_exit_code(0);
 }
 
 /// Positions 1 and 3 are lost, with every certificate of the intact positions 0 and 2.
