@@ -19,7 +19,14 @@ A committed close record defines completeness (T1, T2, T4), and only anchors def
 | | A record that nodes sign while a client waits | Chosen |
 | Who signs | One node, with the votes of the record's block as the quorum | Not built. It needs no peer message. But a faulty node could put such a record into a ledger of 0.7.0, which checks nothing, and replays and old snapshots would then disagree |
 | | Every voter in a batch of its own | Not built. The state would hold partial closes, with the same disagreement, and 100 nodes need 67 batches for a close |
-| | `f + 1` voters in one batch | Chosen. A quorum adds little: all nodes take one median, so they sign together or not at all |
+| | `f + 1` voters in one batch | Chosen, with the next condition |
+| When a voter signs | Once its median has passed | Replaced. A median of `2f + 1` clocks rests on `f + 1`. In a simulation, two wrong clocks of four nodes, with a third node down, closed the next year for good |
+| | Only with a quorum's signatures | Not built. Nodes that hear the same clocks sign together, so that run has the same result |
+| | Once a quorum's clocks have passed too | Not built. One site of three nodes whose clocks are behind would stop all closes of seven |
+| | Once a majority of all voters' clocks has passed too | Chosen. A unit test checks all 1,458 combinations of correct, wrong and unheard clocks of seven nodes. Closes now wait if half of the voters are down or behind |
+| A close of over 4 signatures for the `audit` of 0.7.0 | Several batches of one block | Not built. An idle leader proposes each batch at once, so it would need batch groups in the pool, the proposer and V1 |
+| The close state of a snapshot after a loss | The later state if that may be the true one, and a check of the whole ID | Replaced. With a close on each side of the damage, the ID differed from the true one, and nodes refused the restored blocks for good |
+| | Always the lowest time, and the history is checked without it | Chosen. Only a voter needs `closed_until`, and none starts from such a snapshot |
 | Encoding | A new kind of control record, valid from format version 2 | Not built. The `audit` of 0.7.0 cannot decode it. Until the activation, ranges would need the old rule, and without the old logging rule two faulty nodes could move its running maximum to 2099 |
 | | Rejoin records with a tagged nonce | Chosen, although it overloads a field. It is one rule for all epochs. 0.7.0 accepts 4 records in a batch, so its `audit` keeps working up to `max_faulty = 3` |
 | Which header T2 binds first | The child of the close's block | Rejected. Entries after the record in its own block then precede the close, as the model shows |
