@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use nuvale_client::ClientOptions;
 use nuvale_testkit::local_cluster::StatePart;
-use nuvale_types::{MemberId, NodeId};
+use nuvale_types::{MemberId, NodeId, StreamId};
 use serde_json::{Value, json};
 
 use super::disaster::install_plan;
 use super::lost_state::{check_export, invoke_export};
 use super::outdated_logs::{invoke_plan, lose_last_write};
-use crate::support::{TIMEOUT, TestCluster, get_numbers};
+use crate::support::{TIMEOUT, TestCluster, get_numbers, wait_until};
 
 const LOSS_MESSAGE: &str = "acknowledged entries of epoch 0 from position 1 on may be lost";
 
@@ -203,4 +204,57 @@ async fn backups_from_before_a_known_epoch_resume_the_ledger() {
     for position in [3, 4] {
         assert_eq!(get_numbers(&cluster.append_lines(1, "again").await, "position"), [position]);
     }
+}
+
+/// The only survivor is a leader whose last block has reached no other node. The others have committed
+/// another entry at that position.
+#[tokio::test]
+async fn a_receipt_for_a_position_that_a_marked_plan_gives_to_another_entry_is_lost() {
+    let mut cluster = TestCluster::create(4).await;
+    // The leader must keep its view until it has proposed the entry.
+    for node_id in cluster.list_nodes() {
+        let settings_file = cluster.get_directory().get_settings_file(node_id);
+        fs::write(settings_file, "[tuning]\nmin_view_timeout_ms = 4000").unwrap();
+    }
+    cluster.start_and_wait().await;
+    let mut receipts = cluster.append_lines(0, "certified").await;
+    let (leader_id, lost_ids) =
+        (cluster.find_leader().await.unwrap(), cluster.find_followers().await);
+    let options = ClientOptions { pinned_node: Some(leader_id), ..Default::default() };
+    let key_file = cluster.get_directory().get_member_key_file(MemberId(1));
+    let client = cluster.create_client(&key_file, options).unwrap();
+    let writer = client.open_stream(StreamId(1), Default::default()).await.unwrap();
+    writer.append("also certified".into()).await.unwrap();
+    cluster.kill_nodes(&lost_ids).unwrap();
+    let pending = writer.append("uncertified".into());
+    wait_until("the leader has validated the entry", async || {
+        let reports = cluster.get_operator_client().get_status().await;
+        reports.iter().flat_map(|it| &it.status).any(|status| status.uncommitted_entry_count > 0)
+    })
+    .await;
+    cluster.stop_nodes(&[leader_id]).await.unwrap();
+    drop((pending, writer, client));
+    check_export(invoke_export(&cluster, leader_id, ""), None).await;
+    lost_ids.iter().for_each(|node_id| cluster.start_node(*node_id).unwrap());
+    let lost = cluster.append_lines(2, "acknowledged").await;
+    assert_eq!(get_numbers(&lost, "position"), [2]);
+    save_receipt(&cluster, "lost.jsonl", &lost[0]);
+    cluster.kill_all_nodes();
+
+    let mut edits = cluster.generate_nodes(&[4, 5, 6]).await + " --accept-unproved-tail";
+    for (lost_id, new_id) in lost_ids.iter().zip(4..) {
+        edits += &format!(" --replace {lost_id}={new_id}");
+    }
+    install_plan(&cluster, &[format!("{leader_id}.report")], &edits).await;
+    cluster.start_and_wait().await;
+    receipts.extend(cluster.append_lines(0, "after the recovery").await);
+    assert_eq!(get_numbers(&receipts, "position"), [0, 4]);
+    cluster.verify_from_genesis(&receipts).await;
+    let audit = "audit --timeout 60s --key auditor.key --receipts";
+    cluster.run_as_operator(&format!("{audit} verified.jsonl")).await;
+
+    let message = "acknowledged entries of epoch 0 from position 2 on may be lost";
+    cluster.invoke_as_operator("verify lost.jsonl").expect_error(1, message).await;
+    cluster.invoke_as_operator(&format!("{audit} lost.jsonl")).expect_error(1, "(lost_tail)").await;
+    cluster.invoke_as_member(2, "read --timeout 60s").expect_error(1, message).await;
 }
