@@ -95,7 +95,7 @@ impl HistoryChallenge {
         self.departing_gaps.keys().copied().collect()
     }
 
-    /// Without this call, a departing node may hold every position. It must precede the answers.
+    /// Without this call, a departing node may hold every position. It must precede the answers that have gaps.
     pub fn record_departing_gaps(&mut self, node_id: NodeId, mut gaps: Vec<Range<u64>>) {
         gaps.sort_unstable_by_key(|gap| gap.start);
         self.departing_gaps.entry(node_id).and_modify(|known| *known = gaps);
