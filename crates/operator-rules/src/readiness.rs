@@ -39,7 +39,7 @@ pub enum ReadinessError {
     NoQuorum { quorum: usize, ready_count: usize, unready_ids: Vec<u16> },
     #[error(
         "nodes {node_ids:?} do not report support for format version {version}; upgrade and start \
-         them, or remove them"
+         them, or demote and stop them"
     )]
     UnsupportedVersion { version: FormatVersion, node_ids: Vec<u16> },
 }
@@ -95,7 +95,8 @@ pub fn check_readiness(
     }
 }
 
-/// C11: an activation is final, so it needs the support of every node that runs in both epochs.
+/// C11: an activation is final, so it needs the support of every node that runs in both epochs. A standby
+/// node that does not answer is exempt: no quorum needs it, and J5 may forbid its removal.
 fn check_format_version(
     current: &Committee,
     next: &Configuration,
@@ -103,8 +104,8 @@ fn check_format_version(
 ) -> Result<(), ReadinessError> {
     let version = next.format_version;
     let lacks_support = |node_id: &NodeId| {
-        current.find_node(*node_id).is_some()
-            && statuses.get(node_id).is_none_or(|status| status.max_format_version < version)
+        let is_voter = next.nodes.iter().any(|node| node.id == *node_id);
+        statuses.get(node_id).map_or(is_voter, |status| status.max_format_version < version)
     };
     let node_ids = next.iter_all_nodes().map(|node| node.id).filter(lacks_support);
     let node_ids = Vec::from_iter(node_ids.map(|node_id| node_id.0));

@@ -61,6 +61,7 @@ fn an_activation_needs_the_support_of_every_remaining_node() {
     };
     // A version of 0 stands for no answer.
     assert_eq!(check_versions(&next, [2, 2, 2, 2, 3, 0, 2]), Ok(()));
+    assert_eq!(check_versions(&next, [2, 2, 2, 2, 3, 0, 0]), Ok(()));
     let expected = UnsupportedVersion { version: next.format_version, node_ids: vec![0, 4, 6] };
     assert_eq!(check_versions(&next, [1, 2, 2, 2, 0, 1, 1]), Err(expected));
     next.format_version = FormatVersion::V1;
