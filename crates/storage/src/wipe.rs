@@ -6,9 +6,16 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use crate::StorageError;
+use nuvale_types::LedgerId;
+
+use crate::archive::Manifest;
+use crate::disk::Disk;
 use crate::error::IoContext;
 use crate::file::{self, DirectoryLock};
+use crate::layout::LogPart;
+use crate::log::{SegmentDirectory, read_end_file};
+use crate::tiers::Tiers;
+use crate::{StorageError, StorageOptions};
 
 const MARKER_NAME: &str = "wiping";
 /// Everything else stays: the evidence, the statement store, `damaged/`, and files that no node has written.
@@ -47,6 +54,26 @@ impl LockedDirectory {
         file::write_atomically(&self.path.join(MARKER_NAME), &[])?;
         self.finish_wipe().map(drop)
     }
+}
+
+/// The ledger that the manifest or the local segments of any part of the log name, or `None` if all are
+/// missing or damaged. Fails for a later format version, whose files a wipe does not know.
+pub fn find_ledger_id(directory: &Path) -> Result<Option<LedgerId>, StorageError> {
+    let disk = Disk::new(&StorageOptions::default());
+    let joined_parts = LogPart::list_joined(directory).unwrap_or_default();
+    for part in [LogPart::First].into_iter().chain(joined_parts) {
+        let tiers = Tiers::new(Some(directory), disk.clone(), None).with_part(part);
+        for result in [
+            read_end_file(&tiers).map(|_| None),
+            Manifest::read(directory, part).map(|it| it.map(|manifest| manifest.ledger_id)),
+            SegmentDirectory::open_existing(tiers, None).map(|it| it.map(|log| log.ledger_id)),
+        ] {
+            if let Ok(Some(_)) | Err(StorageError::UnsupportedVersion { .. }) = result {
+                return result;
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// The caller holds the lock of `directory`. Returns whether there was a wipe to finish.

@@ -10,7 +10,7 @@ use nuvale_api::epoch_file::read_epochs;
 use nuvale_api::files::{read_key_file, replace_file};
 use nuvale_client::{Client, ClientOptions, Cluster, WipeCheck};
 use nuvale_node::get_restore_marker_file;
-use nuvale_storage::{LockedDirectory, LogReader, read_archive_id};
+use nuvale_storage::{LockedDirectory, find_ledger_id, read_archive_id};
 use nuvale_types::{LedgerId, NodeId};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -72,7 +72,7 @@ fn create_client(arguments: &Arguments) -> anyhow::Result<Client> {
 /// A log that is too damaged to name its ledger passes.
 fn check_directory(path: &Path, expected: LedgerId) -> anyhow::Result<()> {
     anyhow::ensure!(path.is_dir(), "{path:?} is no directory: check --node and --state-dir");
-    let actual = LogReader::open(path).map_or(expected, |log| log.ledger_id());
+    let actual = find_ledger_id(path)?.unwrap_or(expected);
     anyhow::ensure!(actual == expected, "{path:?} holds ledger {actual}, expected {expected}");
     Ok(())
 }
@@ -87,10 +87,8 @@ async fn check_other_copies(
         .context("cannot identify the node's archive: set the node's AWS_ variables")
         .or_usage_error()?;
     let mut check = WipeCheck::new(client, node_id, archive_id);
-    check.update_own_gaps(!list_node_processes(path).is_empty()).await;
-    check.verify_other_copies().await.context("nothing was erased")?;
-    // The node may have got a backup during the verification.
-    check.update_own_gaps(!list_node_processes(path).is_empty()).await;
+    let is_running = || !list_node_processes(path).is_empty();
+    check.verify_other_copies(is_running).await.context("nothing was erased")?;
     let directory = stop_node(path).await?;
     let result = check.confirm_other_copies().await;
     result.with_context(|| format!("nothing was erased, and node {node_id} is stopped"))?;

@@ -8,6 +8,9 @@ use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
+use crate::reconfiguration::lost_history::{
+    declare_loss, wait_for_complete_copies, wait_for_status,
+};
 use crate::storage::{alter_unread_payload, find_unread_payload, start_with_unread_entry};
 use crate::support::{Invocation, Load, TIMEOUT, TestCluster, wait_until};
 
@@ -176,6 +179,12 @@ async fn the_directory_of_another_ledger_is_not_wiped() {
     let state_directory = other.get_directory().path().join("nodes");
     let wipe = invoke_wipe(&cluster, NodeId(0), "60s").with_path("--state-dir", &state_directory);
     wipe.expect_error(2, "holds ledger").await;
+    // The segments still name the ledger, although its log cannot be opened.
+    for name in ["archive.manifest", "log/archive.manifest"] {
+        fs::write(get_data_path(&other, NodeId(0), name), "damaged").unwrap();
+    }
+    let wipe = invoke_wipe(&cluster, NodeId(0), "60s").with_path("--state-dir", &state_directory);
+    wipe.expect_error(2, "holds ledger").await;
     let wipe = invoke_wipe(&cluster, NODE, "60s").with_path("--state-dir", "absent");
     wipe.expect_error(2, "is no directory").await;
 }
@@ -243,4 +252,63 @@ async fn a_demoted_node_with_replaced_keys_is_shut_out() {
     .await;
     invoke_wipe(&cluster, NODE, "5s").expect_error(1, "nothing was erased").await;
     cluster.kill_nodes(&[NODE]).unwrap();
+}
+
+#[tokio::test]
+async fn a_directory_of_a_later_format_version_is_not_wiped() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.stop_nodes(&[NODE]).await.unwrap();
+    nuvale_storage::fixtures::write_future_end_file(&get_data_path(&cluster, NODE, ""));
+    invoke_wipe(&cluster, NODE, "60s").expect_error(2, "use the release that wrote it").await;
+    assert!(get_data_path(&cluster, NODE, FIRST_SEGMENT).exists());
+}
+
+/// Every disk is lost before any node has fetched the history, and a quorum votes throughout.
+async fn declare_loss_without_recovery() -> TestCluster {
+    let mut cluster = TestCluster::start(5).await;
+    cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(1500)).await;
+    for (loses_disk, bytes_per_second) in [(true, 1), (false, 100_000_000)] {
+        for node_id in cluster.list_nodes() {
+            cluster.kill_nodes(&[node_id]).unwrap();
+            if loses_disk {
+                cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
+            }
+            let settings = format!(
+                "[join]\nmin_lag_entries = 1\nhistory_bytes_per_second = {bytes_per_second}"
+            );
+            fs::write(cluster.get_directory().get_settings_file(node_id), settings).unwrap();
+            cluster.start_node(node_id).unwrap();
+            cluster.wait_until_active(TIMEOUT).await.unwrap();
+        }
+        cluster.append_lines(0, "after the lost entries").await;
+    }
+    declare_loss(&mut cluster, &[0, 1, 2, 3, 4]).await;
+    wait_for_complete_copies(&cluster, &[0, 1, 2, 3, 4]).await;
+    let status = wait_for_status(&cluster, NODE, |status| status.lost_entry_count > 0).await;
+    assert_eq!(status.epoch.0, 0);
+    cluster
+}
+
+#[tokio::test]
+async fn nodes_are_wiped_and_removed_after_a_loss_without_a_recovery() {
+    let mut cluster = declare_loss_without_recovery().await;
+    wipe_running_node(&mut cluster, NODE).await;
+    cluster.start_and_wait().await;
+    wait_for_complete_copies(&cluster, &[NODE.0]).await;
+
+    // A dead node may hold lost entries, until it runs with an empty disk.
+    let node_id = NodeId(4);
+    cluster.kill_nodes(&[node_id]).unwrap();
+    cluster.change_configuration("--demote 4").await;
+    cluster.prepare_change("--remove 4").await;
+    let submit = |timeout| format!("configuration submit --timeout {timeout} change.json");
+    let refusal = "lacks lost entries that node 4 may hold";
+    cluster.invoke_as_operator(&submit("5s")).expect_error(1, refusal).await;
+    cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
+    cluster.start_node(node_id).unwrap();
+    wait_for_status(&cluster, node_id, |status| {
+        status.lost_entry_count > 0 && status.missing_entry_count.is_none()
+    })
+    .await;
+    cluster.run_as_operator(&submit("60s")).await;
 }
