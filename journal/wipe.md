@@ -20,11 +20,20 @@ had a similar check, and `--min-history-copies 0` turned it off.
 | Stopping the node | Wait for the operator, a process ID in `lock`, or the process that has `lock` open | The last, and else wait. An ID from another container can name any process |
 | Atomic erasure | Rename `log/`, or create a marker | The marker. `log/` may be a mount point, and the manifests are beside it |
 | What to erase | All but a list, or only a list | Only a list, so that an operator's files and an archive in that directory stay |
-| The override | Remove only 0, or the option | The option. With 1, a single faulty node's claim suffices. `--demote` takes a vote without any check |
+| The override | Refuse only 0, refuse all below `f + 1`, or remove the option | The second. With 1, a single faulty node's claim suffices, whereas a higher value is sound. `--demote` takes a vote without any check |
 | Lost entries | Compare each copy with all nodes, or with the departing ones | The departing ones. That is one rule for both commands, needs no status for a host key, and deleted two functions |
 
 The first design had no quorum and no further rounds. The model's mutations `AskOneNodeLess` and `KeepInitialSize` each lose the entry that
 commits during the read. The unmutated model has 358,144 states for three honest nodes of four, and takes 3 s.
+
+## Wrong guesses
+
+| Guess | What happened | Now |
+|---|---|---|
+| Only a recovery loses entries, so other ledgers need not ask for a departing node's gaps | After `declare-loss` alone, every wipe and removal was refused | The first answer with a gap starts that request. Always asking would cost a timeout per round for a dead node |
+| A log that does not open is the node's own | A wrong `--state-dir` erased another ledger's copy, whose manifests were damaged | Any manifest or local segment names the ledger, and a later format version is refused |
+| One more round makes a removal's answers simultaneous | A node that restarts makes that round last hours | Rounds repeat until one is short |
+| A demoted node can stay a standby node at no cost | If it was dead and could not be removed, it blocked the activation of a format version | A standby node that does not answer is exempt (C11). It is in no quorum, and a promotion needs its status in the new epoch |
 
 ## Not done
 
