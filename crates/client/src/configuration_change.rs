@@ -23,10 +23,20 @@ impl Client {
     /// or too few would hold the history (J5), and
     /// [`Error::UnconfirmedChange`] if no such commit is seen.
     pub async fn change_configuration(&self, record: &ConfigurationRecord) -> Result<(), Error> {
+        self.change_configuration_with(record, None).await
+    }
+
+    /// Like [`Client::change_configuration`]. A removal needs `min_history_copies` copies, and is refused if
+    /// that is below the default of `max_faulty + 1`.
+    pub async fn change_configuration_with(
+        &self,
+        record: &ConfigurationRecord,
+        min_history_copies: Option<usize>,
+    ) -> Result<(), Error> {
         let change = &record.change;
         let retires_own_key =
             change.configuration.iter_clients().all(|(_, key)| *key != self.0.public_key);
-        match self.commit_record(record).await {
+        match self.commit_record(record, min_history_copies).await {
             Ok(()) => self.wait_for_first_commit(record).await,
             // The refusal may be of the key, and so the result of the commit.
             Err(Error::Refused { .. })
@@ -51,7 +61,11 @@ impl Client {
         self.retry_with_wait(EPOCH_WAIT, |node| node.change_configuration(record)).await
     }
 
-    async fn commit_record(&self, record: &ConfigurationRecord) -> Result<(), Error> {
+    async fn commit_record(
+        &self,
+        record: &ConfigurationRecord,
+        min_history_copies: Option<usize>,
+    ) -> Result<(), Error> {
         let ConfigurationChange { epoch, configuration, .. } = &record.change;
         let has_committed = || {
             let epochs = self.cluster().get_epochs();
@@ -60,7 +74,7 @@ impl Client {
         if has_committed() {
             return Ok(());
         }
-        let result = self.check_and_submit_record(record).await;
+        let result = self.check_and_submit_record(record, min_history_copies).await;
         // Another operator's commit can fail the checks, and can remove the pinned node.
         if matches!(result, Err(Error::UnsafeChange(_))) {
             self.fetch_epochs_from_any_node().await.ok();
@@ -71,11 +85,15 @@ impl Client {
         }
     }
 
-    async fn check_and_submit_record(&self, record: &ConfigurationRecord) -> Result<(), Error> {
+    async fn check_and_submit_record(
+        &self,
+        record: &ConfigurationRecord,
+        min_history_copies: Option<usize>,
+    ) -> Result<(), Error> {
         let ConfigurationChange { epoch, configuration, .. } = &record.change;
         self.retry(Node::fetch_epochs).await?;
         let current = self.cluster().get_committee();
-        let run_checks = self.check_configuration(&current, configuration);
+        let run_checks = self.check_configuration(&current, configuration, min_history_copies);
         // Another operator may commit the record during the checks.
         if current.epoch() < *epoch
             && let Err(error) = run_checks.await

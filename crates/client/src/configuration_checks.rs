@@ -20,12 +20,17 @@ impl Client {
         &self,
         current: &Committee,
         next: &Configuration,
+        min_history_copies: Option<usize>,
     ) -> Result<(), Error> {
         check_promotions(current, next).map_err(build_refusal)?;
         wait_until_ready(self, current, next).await?;
-        let Some(challenge) = HistoryChallenge::for_removal(current.configuration(), next) else {
+        let Some(mut challenge) = HistoryChallenge::for_removal(current.configuration(), next)
+        else {
             return Ok(());
         };
+        if let Some(copy_count) = min_history_copies {
+            challenge.raise_min_copy_count(copy_count).map_err(build_refusal)?;
+        }
         self.check_removal(&challenge).await.map_err(|error| match error {
             Error::IncompleteCopy(cause) => build_refusal(format!(
                 "{cause}\nWait until `nuvale status` shows no missing history. To take only the \

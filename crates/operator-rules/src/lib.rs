@@ -11,5 +11,6 @@ pub use self::readiness::{
     find_reference_size,
 };
 pub use self::removal::{
-    ChallengeAnswer, ExcludedCopyError, HistoryChallenge, TooFewCopiesError, is_range_covered,
+    ChallengeAnswer, ExcludedCopyError, HistoryChallenge, LowMinimumError, TooFewCopiesError,
+    is_range_covered,
 };

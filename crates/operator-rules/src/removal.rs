@@ -16,6 +16,16 @@ pub struct TooFewCopiesError {
     pub node_ids: Vec<u16>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the minimum of history copies is {actual}, expected at least max_faulty + 1 = {expected}; to \
+     take only the vote of a node, keep it as a standby node"
+)]
+pub struct LowMinimumError {
+    pub actual: usize,
+    pub expected: usize,
+}
+
 /// Why the answer of a node with a complete copy does not count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ExcludedCopyError {
@@ -84,6 +94,15 @@ impl HistoryChallenge {
             min_copy_count: usize::from(max_faulty) + 1,
             answers: BTreeMap::new(),
         }
+    }
+
+    /// A lower count is refused, because faulty nodes alone could then claim all copies.
+    pub fn raise_min_copy_count(&mut self, copy_count: usize) -> Result<(), LowMinimumError> {
+        if copy_count < self.min_copy_count {
+            return Err(LowMinimumError { actual: copy_count, expected: self.min_copy_count });
+        }
+        self.min_copy_count = copy_count;
+        Ok(())
     }
 
     /// The nodes to challenge.

@@ -263,6 +263,23 @@ async fn a_directory_of_a_later_format_version_is_not_wiped() {
     assert!(get_data_path(&cluster, NODE, FIRST_SEGMENT).exists());
 }
 
+#[tokio::test]
+async fn a_removal_can_require_more_copies_and_never_fewer() {
+    let cluster = TestCluster::start(5).await;
+    cluster.prepare_change("--remove 4").await;
+    let submit = |copy_count: usize| {
+        let options = format!("--timeout 60s --min-history-copies {copy_count}");
+        cluster.invoke_as_operator(&format!("configuration submit {options} change.json"))
+    };
+    for copy_count in [0, 1] {
+        submit(copy_count).expect_error(1, "expected at least max_faulty + 1 = 2").await;
+    }
+    submit(5)
+        .expect_error(1, "4 independent copies of the whole history, expected at least 5")
+        .await;
+    submit(4).run().await.expect_exit_code(0);
+}
+
 /// Every disk is lost before any node has fetched the history, and a quorum votes throughout.
 async fn declare_loss_without_recovery() -> TestCluster {
     let mut cluster = TestCluster::start(5).await;

@@ -80,6 +80,9 @@ enum Command {
         /// The proposal file
         #[arg(value_name = "PROPOSAL")]
         path: PathBuf,
+        /// Remove nodes only if this many copies of the whole ledger remain [default and minimum: max_faulty + 1]
+        #[arg(long, value_name = "N")]
+        min_history_copies: Option<usize>,
         #[command(flatten)]
         client: ClientOptions,
     },
@@ -115,7 +118,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Command::Sign { key, proposal } => sign_proposal(&proposal, &key),
         Command::Merge { proposal, copies } => merge_proposals(&proposal, &copies),
-        Command::Submit { path, client } => block_on(submit_change(&client, &path)),
+        Command::Submit { path, min_history_copies, client } => {
+            block_on(submit_change(&client, &path, min_history_copies))
+        }
     }
 }
 
@@ -198,7 +203,11 @@ fn merge_proposals(options: &ProposalOptions, copies: &[PathBuf]) -> anyhow::Res
 }
 
 /// Repeating the command after an unknown outcome is safe.
-async fn submit_change(options: &ClientOptions, path: &Path) -> anyhow::Result<()> {
+async fn submit_change(
+    options: &ClientOptions,
+    path: &Path,
+    min_history_copies: Option<usize>,
+) -> anyhow::Result<()> {
     let proposal = Proposal::read(path, &mut options.cluster.load_epochs()?)?;
     let Action::Change(change) = proposal.action().clone() else {
         bail!("{path:?} is a recovery plan or a loss, which `nuvale recovery install` applies");
@@ -214,7 +223,7 @@ async fn submit_change(options: &ClientOptions, path: &Path) -> anyhow::Result<(
     if client.cluster().get_committee().epoch() < next.epoch {
         proposal.check_identities()?;
     }
-    let result = client.change_configuration(&record).await;
+    let result = client.change_configuration_with(&record, min_history_copies).await;
     let epochs = client.cluster().get_epochs();
     if let Ok(committee) = epochs.get_committee(next.epoch) {
         ensure!(
