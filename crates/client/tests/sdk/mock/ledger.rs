@@ -132,7 +132,8 @@ impl MockLedger {
             .map(|content| proto::Leaf { content: Some(content.clone()) })
             .collect();
         let run = (!leaves.is_empty()).then_some((request.from_position, leaves.len() as u64));
-        if request.use_known_size {
+        // A stale ledger cannot prove against `known_size`, so it answers with its own certificate.
+        if request.use_known_size && request.freshness.unwrap().known_size <= self.get_size() {
             let (start, count) = run.unwrap();
             let sizes = 0..request.freshness.unwrap().known_size;
             let proof = RangeProof::prove(&self.tree, sizes, std::iter::once(start..start + count));
