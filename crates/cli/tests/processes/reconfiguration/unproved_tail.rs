@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use nuvale_api::files::read_key_file;
 use nuvale_client::ClientOptions;
+use nuvale_execution::Recovered;
 use nuvale_testkit::local_cluster::StatePart;
-use nuvale_types::{MemberId, NodeId, StreamId};
+use nuvale_types::{Committee, MemberId, NodeId, StreamId};
 use serde_json::{Value, json};
 
 use super::disaster::install_plan;
+use super::false_reports::{read_report, write_report};
 use super::lost_state::{check_export, invoke_export};
 use super::outdated_logs::{invoke_plan, lose_last_write};
 use crate::support::{TIMEOUT, TestCluster, get_numbers, wait_until};
@@ -257,4 +260,42 @@ async fn a_receipt_for_a_position_that_a_marked_plan_gives_to_another_entry_is_l
     cluster.invoke_as_operator("verify lost.jsonl").expect_error(1, message).await;
     cluster.invoke_as_operator(&format!("{audit} lost.jsonl")).expect_error(1, "(lost_tail)").await;
     cluster.invoke_as_member(2, "read --timeout 60s").expect_error(1, message).await;
+}
+
+/// The report lacks the certificates of its last three entries, and the node's log has them.
+#[tokio::test]
+async fn entries_that_an_unproved_tail_keeps_stay_readable_and_pass_an_audit() {
+    let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(0));
+    let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();
+    let (report_file, mut reports) = (cluster.resolve_path("0.report"), Vec::new());
+    for member_ids in [0..1, 1..4] {
+        for member_id in member_ids {
+            let receipts = cluster.append_lines(member_id, "entry").await;
+            save_receipt(&cluster, &format!("{member_id}.jsonl"), &receipts[0]);
+        }
+        cluster.wait_until_ready(TIMEOUT).await.unwrap();
+        cluster.stop_nodes(&[node_id]).await.unwrap();
+        check_export(invoke_export(&cluster, node_id, ""), None).await;
+        reports.push(read_report(&report_file, &genesis).1);
+        if reports.len() == 1 {
+            cluster.start_and_wait().await;
+        }
+    }
+    cluster.kill_all_nodes();
+    let (later, earlier) = (reports.remove(1), reports.remove(0));
+    let report = Recovered { uncommitted_blocks: later.uncommitted_blocks, ..earlier };
+    let host_key = read_key_file(cluster.get_directory().get_host_key_file(node_id)).unwrap();
+    write_report(&report_file, node_id, &host_key, report);
+    let edits = cluster.generate_nodes(&[4, 5, 6]).await
+        + " --replace 1=4 --replace 2=5 --replace 3=6 --accept-unproved-tail";
+    install_plan(&cluster, &["0.report".into()], &edits).await;
+    cluster.start_and_wait().await;
+
+    cluster.invoke_as_operator("verify 1.jsonl").expect_error(1, "may be lost").await;
+    cluster.run_as_operator("audit --timeout 60s --key auditor.key --receipts 1.jsonl").await;
+    // The member's checkpoint is in the tail too.
+    let receipt = "receipt --timeout 60s --node 0 --stream 0 --sequence 0";
+    let receipts = cluster.invoke_as_member(1, receipt).read_json().await;
+    assert_eq!(get_numbers(&receipts, "position"), [1]);
+    cluster.verify_from_genesis(&receipts).await;
 }
