@@ -16,10 +16,10 @@ pub use self::lost_boundaries::{
     BoundaryClaim, BoundaryError, SelectedBoundary, find_common_gaps, select_boundaries,
 };
 pub use self::lost_history::{declare_loss, format_ranges};
-pub use self::plan::{Named, NextStep, Plan, PlanOptions, Warning, plan_recovery};
+pub use self::plan::{NextStep, Plan, PlanOptions, Warning, plan_recovery};
 pub use self::rebuild::{
     CarriedBlocks, Equivocation, RebuildError, RebuiltChain, get_min_survivor_count,
 };
 pub use self::refusal::{EditError, Refusal, UnprovedTail};
-pub use self::report::{ReportError, ReportKind, SurvivorReport};
+pub use self::report::{Named, ReportError, ReportKind, SurvivorReport};
 pub use self::survivors::extend_epochs;

@@ -10,16 +10,9 @@ use crate::keys::{check_dropped_keys, check_promoted_counters, check_retired_key
 use crate::lost_history::{describe_loss, find_lost_history};
 use crate::survivors::Survivors;
 use crate::{
-    CarriedBlocks, EditError, Equivocation, RebuiltChain, Refusal, SurvivorReport, UnprovedTail,
-    extend_epochs,
+    CarriedBlocks, EditError, Equivocation, Named, RebuiltChain, Refusal, SurvivorReport,
+    UnprovedTail, extend_epochs,
 };
-
-/// An input with the name that refusals give it, such as its path.
-#[derive(Clone, Debug)]
-pub struct Named<Value> {
-    pub name: String,
-    pub value: Value,
-}
 
 pub struct PlanOptions<'caller> {
     /// The epochs that the operator has saved, and those that the receipts prove.

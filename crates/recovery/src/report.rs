@@ -85,6 +85,13 @@ struct ReportFile {
     signature: Signature,
 }
 
+/// An input with the name that refusals give it, such as its path.
+#[derive(Clone, Debug)]
+pub struct Named<Value> {
+    pub name: String,
+    pub value: Value,
+}
+
 #[derive(Clone, Debug)]
 pub struct SurvivorReport {
     pub kind: ReportKind,
