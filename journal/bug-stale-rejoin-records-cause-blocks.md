@@ -12,3 +12,6 @@ and its origin keeps offering it.
 **Cost.** None measured.
 
 **Test.** `only_the_newest_stale_rejoin_records_of_a_peer_stay_uncommitted`.
+
+**Second cause.** The search ended at the peer's first batch with entries. A peer that had such a batch after every ten records kept all of them, and one node offered about 20 a second
+for over 15 s after the outage (seed 394 of the long faults). The search now passes those batches, up to 1,024 per scan. The test is `batches_with_entries_keep_no_stale_rejoin_record_uncommitted`.

@@ -37,6 +37,8 @@ use crate::{Output, Timestamp, VoteRouting};
 
 /// Per source.
 const MAX_STALE_REJOIN_BATCHES: usize = 16;
+/// Per source and scan. An outage can leave any number of batches with entries, which each scan passes again.
+const MAX_SCANNED_BATCHES: usize = 1024;
 
 /// What the other components are waiting for.
 #[derive(Debug)]
@@ -251,11 +253,11 @@ impl Availability {
         if source == Source::from_origin(self.config.node_id) {
             return;
         }
-        let stale = self.pool.iter_source(source).take_while(|pooled| {
-            has_only_rejoin_records(&pooled.batch)
-                && now >= pooled.arrived_at + self.config.settings.max_view_timeout
-        });
-        let batches: Vec<_> = stale.map(|pooled| pooled.batch.clone()).collect();
+        let batches: Vec<_> = (self.pool.iter_source(source).take(MAX_SCANNED_BATCHES))
+            .take_while(|pooled| now >= pooled.arrived_at + self.config.settings.max_view_timeout)
+            .filter(|pooled| has_only_rejoin_records(&pooled.batch))
+            .map(|pooled| pooled.batch.clone())
+            .collect();
         self.pool
             .retire_batches(&batches[..batches.len().saturating_sub(MAX_STALE_REJOIN_BATCHES)]);
     }

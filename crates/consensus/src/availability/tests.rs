@@ -94,6 +94,20 @@ fn only_the_newest_stale_rejoin_records_of_a_peer_stay_uncommitted() {
 }
 
 #[test]
+fn batches_with_entries_keep_no_stale_rejoin_record_uncommitted() {
+    let ((mut availability, mut environment), submissions) = (start_node(), sign_stream::<1>(0, 1));
+    let batches = Vec::from_iter((0..100).map(|nonce| match nonce % 10 {
+        0 => build_batch(PEER, nonce, &submissions),
+        _ => build_rejoin_batch(PEER, nonce),
+    }));
+    batches.iter().for_each(|it| availability.handle_batch(PEER, it, &mut environment));
+    scan_after(Duration::from_secs(4), &mut availability, &build_chain(&[]), &mut environment);
+    let kept = availability.pool().iter_source(Source::from_origin(PEER));
+    let expected = batches[..83].iter().step_by(10).chain(&batches[83..]);
+    assert!(kept.map(|it| &it.batch).eq(expected));
+}
+
+#[test]
 fn a_leader_keeps_its_own_unproposable_batch_until_a_commit_makes_it_useless() {
     let ((mut availability, mut environment), submissions) = (start_node(), sign_stream::<1>(0, 1));
     for origin in [NODE_ID, PEER] {
