@@ -24,7 +24,7 @@ Leaves keep a version of their own. With the epoch's version in the leaf, a memb
 `submit` and the SDK do, as for the other conditions of a change. A node cannot verify another's release. A quorum would suffice for progress, but an activation is final and
 rarely urgent, so it needs every node that remains. A node that lies or is down can be removed in the same change.
 
-Nodes do not refuse old clients. They cannot tell those from stock gRPC clients, which send no version either. Measured with 0.7.0 after an activation: seven network commands
+Nodes do not refuse old clients in general. They cannot tell those from stock gRPC clients, which send no version either. Measured with 0.7.0 after an activation: seven network commands
 exit 3 after their timeout and name the version, and a running `append` reports an unknown outcome.
 
 Its offline audit called the activation's block `invalid`, which accuses an intact copy. That program refuses a file of an unknown version before it verifies anything, so:
@@ -35,7 +35,17 @@ Its offline audit called the activation's block `invalid`, which accuses an inta
 | Raise the version of segment headers | It would cover archives too. But the activation's record would have to start a segment, before anybody knows that it commits |
 | Give `log.end` its log's format version (chosen) | `audit --data-dir` of 0.7.0 says "use a newer build" and prints no result. Later releases get the same refusal, with exit code 3 |
 
-An archive has no `log.end`, so `audit --archive` of 0.7.0 still says `invalid`, with the version as the cause.
+That left three accusations, because the epoch's version is the wrong criterion and an archive has no `log.end`. An unproved tail and a close record of over
+4 signatures are in epochs of version 1, and 0.7.0 verifies neither. So each block now has a *reader version*, which its content determines, and a log has the maximum.
+
+| Path | Change | Why not otherwise |
+|---|---|---|
+| Directory | `log.end` has the log's reader version, and is written before the first block that raises it | At the commit it was up to a second late, and missed an activation that never commits |
+| Archive | Segment headers have it too | The objection above was wrong. An upload encodes the header anew, after every record of the segment, so no record has to start one |
+| `ReadBlocks` | A node refuses a block whose reader version exceeds both its header's version and `max_format_version` | Refusing every caller without the field would break stock gRPC clients on all new ledgers |
+| `GetEvidence` | A node that holds a distant pair refuses a caller without `accepts_omitted_headers` | Omitting the pair answered "no evidence". Sending it makes 0.7.0 blame the node for an invalid proof |
+
+The cost: if an upload precedes a crash and its repetition follows a rise of the version, the two objects differ, and the node starts a branch as after a restore.
 
 ## Peers
 

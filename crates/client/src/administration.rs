@@ -165,6 +165,7 @@ impl Client {
             epoch: epoch.0,
             from_height: from_height.0,
             max_block_count,
+            max_format_version: FormatVersion::LATEST.0.into(),
         };
         self.retry(|node| node.read_blocks(request)).await
     }

@@ -202,11 +202,7 @@ fn load_snapshot(
         // The snapshot may be the only sign that the log has lost its end.
         let recorded = read_end_file(&segments.tiers)?;
         if recorded.is_none_or(|it| it.log_id == segments.log_id && it.offset < snapshot.log_end) {
-            write_end_file(
-                segments,
-                snapshot.log_end,
-                snapshot.state.committee().format_version(),
-            )?;
+            write_end_file(segments, snapshot.log_end)?;
         }
     }
     Snapshot::remove(files)?;

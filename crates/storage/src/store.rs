@@ -94,12 +94,10 @@ impl ReplayedStore {
             snapshot.add_recent_blocks(&mut recovery.recovered);
         }
         let is_read_only = options.refuses_lost_records || recovery.gap.is_some();
-        let (end, version) =
-            (recovery.log_end, recovery.recovered.state.committee().format_version());
+        segments.raise_reader_version(recovery.recovered.state.committee().format_version());
         let log = Arc::new(Log::open(
             segments,
-            end,
-            version,
+            recovery.log_end,
             recovery.catalog,
             space,
             lock,

@@ -5,6 +5,10 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_BATCH_CONTROL_RECORDS;
+use crate::recovery::UNPROVED_TAIL_NONCE;
+use crate::{BatchHeader, ControlRecord, Header};
+
 /// Selects the encodings and the rules of an epoch. It is the first byte of the epoch's configuration
 /// and of each of its headers, and never decreases from one epoch to the next.
 ///
@@ -43,11 +47,29 @@ impl FormatVersion {
     pub fn may_have_legacy_block_times(self) -> bool {
         self == Self::V1
     }
+}
 
-    /// Whether a client that cannot verify evidence with omitted headers gets the other evidence alone.
-    /// Otherwise it gets all, and fails.
-    pub fn hides_distant_evidence_from_old_clients(self) -> bool {
-        self == Self::V1
+impl Header {
+    /// The lowest version that a reader must support to verify this header's block, which has `batches`.
+    /// It exceeds `format_version` for an activation, an unproved tail (C6) and a long close record (T1).
+    pub fn compute_reader_version<'a>(
+        &self,
+        batches: impl IntoIterator<Item = &'a BatchHeader>,
+    ) -> FormatVersion {
+        let mut version = self.format_version;
+        for batch in batches {
+            if batch.control_records.len() > MAX_BATCH_CONTROL_RECORDS
+                || (self.is_recovery() && batch.nonce == UNPROVED_TAIL_NONCE)
+            {
+                version = version.max(FormatVersion::V2);
+            }
+            for record in &batch.control_records {
+                if let ControlRecord::Configuration(record) = record {
+                    version = version.max(record.change.configuration.format_version);
+                }
+            }
+        }
+        version
     }
 }
 

@@ -33,7 +33,7 @@ impl Header {
 
 /// The nonce of a recovery block's batch is 0, or this if the reports do not prove that the plan keeps every
 /// acknowledged entry (C6). The signed header covers it, so no epoch proof can omit it.
-const UNPROVED_TAIL_NONCE: u64 = 1;
+pub(crate) const UNPROVED_TAIL_NONCE: u64 = 1;
 
 impl Batch {
     /// The only batch of a recovery block that ends `epoch` with `record`, and whose tail is proved.

@@ -105,16 +105,16 @@ impl Admin {
 
     pub fn get_evidence(
         &self,
-        call: &Call,
         request: &proto::GetEvidenceRequest,
-    ) -> proto::GetEvidenceResponse {
-        let version = call.served.ledger.get_epochs().current().format_version();
-        let hides_distant =
-            !request.accepts_omitted_headers && version.hides_distant_evidence_from_old_clients();
+    ) -> Result<proto::GetEvidenceResponse, Status> {
         let stored = self.evidence.list_evidence();
-        let listed =
-            stored.iter().filter(|evidence| !(hides_distant && evidence.has_omitted_headers()));
-        proto::GetEvidenceResponse { evidence: listed.map(|it| encode(&**it).into()).collect() }
+        if !request.accepts_omitted_headers && stored.iter().any(|it| it.has_omitted_headers()) {
+            return Err(Status::failed_precondition(
+                "the node has evidence that needs accepts_omitted_headers: upgrade the client",
+            ));
+        }
+        let evidence = stored.iter().map(|evidence| encode(&**evidence).into()).collect();
+        Ok(proto::GetEvidenceResponse { evidence })
     }
 
     pub fn submit_evidence(

@@ -186,8 +186,8 @@ impl Ledger for Service {
         &self,
         request: Request<GetEvidenceRequest>,
     ) -> Reply<GetEvidenceResponse> {
-        let call = Call::start(&self.served, &request)?;
-        Ok(Response::new(self.admin.get_evidence(&call, request.get_ref())))
+        let _call: Call = Call::start(&self.served, &request)?;
+        self.admin.get_evidence(request.get_ref()).map(Response::new)
     }
 
     async fn read_headers(

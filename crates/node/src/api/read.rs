@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use nuvale_api::encode_hashes;
 use nuvale_api::proto::{self, leaf::Content};
-use nuvale_storage::{CertifiedGroup, Leaf, LedgerReader, StorageError};
-use nuvale_types::encoding::encode;
+use nuvale_storage::{CertifiedGroup, Leaf, LedgerReader, StorageError, StoredBlock};
+use nuvale_types::encoding::{decode_prefix, encode};
 use nuvale_types::merkle::{Subtree, SubtreeSource, prove_consistency, prove_inclusion};
 use nuvale_types::{
-    ClientRole, Entry, Epoch, Height, MemberId, Position, StreamHead, StreamId, StreamKey,
-    VerifiedCertificate,
+    BatchHeader, ClientRole, Entry, Epoch, FormatVersion, Height, MemberId, Position, StreamHead,
+    StreamId, StreamKey, VerifiedCertificate,
 };
 use tonic::Status;
 
@@ -366,10 +366,30 @@ pub async fn read_blocks(
             reader.ledger().read_limited_blocks(epoch, from_height, max_count, max_bytes)
         })
         .await?;
+    if request.max_format_version < FormatVersion::LATEST.0.into() {
+        page.blocks
+            .iter()
+            .try_for_each(|it| check_reader_version(it, request.max_format_version))?;
+    }
     let blocks = page.blocks.into_iter().map(|stored| proto::FullBlock {
         block: encode(&stored.block).into(),
         batches: stored.batches,
     });
     let certificate = page.certificate.map(|certificate| encode(&certificate)).unwrap_or_default();
     Ok(proto::ReadBlocksResponse { blocks: blocks.collect(), certificate: certificate.into() })
+}
+
+/// C11: refuses a block that the caller would report as invalid, because its header shows no later version.
+fn check_reader_version(stored: &StoredBlock, max_format_version: u32) -> Result<(), Status> {
+    let decode_header = |batch: &Bytes| decode_prefix::<BatchHeader>(&mut &batch[..]).ok();
+    let (header, batches) =
+        (&stored.block.header, Vec::from_iter(stored.batches.iter().filter_map(decode_header)));
+    let version = header.compute_reader_version(&batches);
+    if version > header.format_version && u32::from(version.0) > max_format_version {
+        return Err(Status::failed_precondition(format!(
+            "block {} of epoch {} needs max_format_version {version}: upgrade the client",
+            header.height, header.epoch
+        )));
+    }
+    Ok(())
 }

@@ -133,7 +133,6 @@ impl LedgerWriter {
         }
         self.wait_for_flusher()?;
         self.state.apply_commit(commit);
-        *self.ledger.log.format_version.lock() = self.state.committee().format_version();
         let extents = self.ledger.log.catalog.lock().apply_commit(commit, &self.state);
         if self.role == StoreRole::Current {
             self.retain_batches(commit, &extents);

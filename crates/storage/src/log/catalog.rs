@@ -3,7 +3,7 @@ use std::collections::BTreeMap;
 use nuvale_execution::{
     Commit, CommittedState, FullBlock, LogRecord, LoggedVotes, RECENT_BLOCK_COUNT,
 };
-use nuvale_types::{Digest, Epoch, Height};
+use nuvale_types::{Digest, Epoch, FormatVersion, Height};
 
 use super::{Extent, LogOffset};
 
@@ -15,6 +15,8 @@ pub(crate) struct Catalog {
     pub log_end: LogOffset,
     /// The end of the newest record of a last vote.
     pub last_vote_end: LogOffset,
+    /// The lowest format version that a reader needs for the inserted blocks.
+    pub reader_version: FormatVersion,
 }
 
 impl Catalog {
@@ -24,6 +26,7 @@ impl Catalog {
             last_votes,
             log_end: LogOffset::START,
             last_vote_end: LogOffset::START,
+            reader_version: FormatVersion::V1,
         }
     }
 
@@ -33,6 +36,9 @@ impl Catalog {
             LogRecord::Block(block) => {
                 let key = (block.block.header.epoch, block.id.height, block.id.digest);
                 self.blocks.insert(key, extent);
+                let batches = block.batches.iter().map(|batch| batch.header());
+                let version = block.block.header.compute_reader_version(batches);
+                self.reader_version = self.reader_version.max(version);
             }
             LogRecord::LastVote(proof) => {
                 self.last_votes.insert_proof(proof.clone());

@@ -25,8 +25,7 @@ pub(crate) struct RecordedEnd {
     pub offset: LogOffset,
 }
 
-/// C11: the file has the format version that its log has reached. A release that lacks that version then
-/// refuses the directory, instead of reporting the records that it cannot verify as invalid.
+/// The file has the version of [`SegmentDirectory::get_reader_version`].
 fn get_file_kind(format_version: FormatVersion) -> FileKind {
     FileKind::new(b"NUVALEND", format_version.0.into())
 }
@@ -38,15 +37,22 @@ pub(crate) fn read_end_file(tiers: &Tiers) -> Result<Option<RecordedEnd>, Storag
     get_file_kind(FormatVersion::LATEST).decode_unchanged_schema(&bytes, &path)
 }
 
+/// Returns the lowest version if the file is missing or damaged.
+pub(super) fn read_recorded_version(tiers: &Tiers) -> Result<FormatVersion, StorageError> {
+    let path = tiers.get_path(FILE_NAME);
+    let bytes = file::find_envelope_file(&path)?.unwrap_or_default();
+    let file = get_file_kind(FormatVersion::LATEST).decode_any_version(&bytes, &path)?;
+    Ok(file.map_or(FormatVersion::V1, |(version, _)| FormatVersion(version as u8)))
+}
+
 /// The log must be durable up to `offset`.
 pub(crate) fn write_end_file(
     segments: &SegmentDirectory,
     offset: LogOffset,
-    format_version: FormatVersion,
 ) -> Result<(), StorageError> {
     let path = segments.tiers.get_path(FILE_NAME);
     let end = RecordedEnd { log_id: segments.log_id, offset };
-    let bytes = get_file_kind(format_version).encode(&end);
+    let bytes = get_file_kind(segments.get_reader_version()).encode(&end);
     if file::find_envelope_file(&path)?.is_some_and(|stored| stored == bytes) {
         return Ok(());
     }
@@ -55,18 +61,17 @@ pub(crate) fn write_end_file(
 
 /// Updates the file in its own thread, so that no vote waits for it. An idle log causes no write.
 pub(super) fn start_end_recorder(log: Arc<Log>) -> Result<Worker<Infallible>, StorageError> {
-    let get_content = |log: &Log| (log.get_durable_end(), *log.format_version.lock());
-    let (mut recorded_content, mut has_failed) = (get_content(&log), false);
+    let (mut recorded_end, mut has_failed) = (log.get_durable_end(), false);
     Worker::spawn("log-end", crossbeam_channel::bounded(0), move |shutdown| {
         while shutdown.recv_timeout(UPDATE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-            let content = get_content(&log);
-            if content == recorded_content {
+            let end = log.get_durable_end();
+            if end == recorded_end {
                 continue;
             }
             // After a failure the file has an earlier end, which is still true.
             let result = log.record_durable_end();
             match &result {
-                Ok(()) => recorded_content = content,
+                Ok(()) => recorded_end = end,
                 Err(error) if !has_failed => tracing::warn!(%error, "cannot update {FILE_NAME}"),
                 Err(_) => {}
             }

@@ -18,7 +18,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nuvale_types::FormatVersion;
 use parking_lot::{Condvar, Mutex};
 
 use appender::Appender;
@@ -48,8 +47,6 @@ pub(crate) struct Log {
     pub segments: SegmentDirectory,
     pub catalog: Mutex<Catalog>,
     pub space: DiskSpace,
-    /// Of the newest epoch that the log has reached.
-    pub format_version: Mutex<FormatVersion>,
     open_segments: Arc<OpenSegments>,
     appender: Mutex<Appender>,
     durable_end: Arc<Mutex<LogOffset>>,
@@ -65,15 +62,15 @@ impl Log {
     pub fn open(
         segments: SegmentDirectory,
         end: LogOffset,
-        format_version: FormatVersion,
         catalog: Catalog,
         mut space: DiskSpace,
         directory_lock: Arc<DirectoryLock>,
         is_read_only: bool,
     ) -> Result<Self, StorageError> {
+        segments.raise_reader_version(catalog.reader_version);
         if !is_read_only {
             segments.truncate(end)?;
-            ignore_full_disk(write_end_file(&segments, end, format_version))?;
+            ignore_full_disk(write_end_file(&segments, end))?;
         }
         let open_segments = Arc::new(OpenSegments::new(segments.clone()));
         let durable_end = Arc::new(Mutex::new(end));
@@ -86,7 +83,6 @@ impl Log {
             segments,
             catalog: Mutex::new(catalog),
             space,
-            format_version: Mutex::new(format_version),
             appender: Mutex::new(Appender::new(open_segments.clone(), end)?),
             open_segments,
             durable_end,
@@ -196,7 +192,6 @@ impl Log {
 
     fn record_durable_end(&self) -> Result<(), StorageError> {
         let _guard = self.end_file_lock.lock();
-        let format_version = *self.format_version.lock();
-        write_end_file(&self.segments, self.get_durable_end(), format_version)
+        write_end_file(&self.segments, self.get_durable_end())
     }
 }

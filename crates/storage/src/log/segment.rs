@@ -3,13 +3,15 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use nuvale_types::LedgerId;
+use nuvale_types::{FormatVersion, LedgerId};
 use rustix::fs::OFlags;
 
+use super::end_file::read_recorded_version;
 use super::salvage::salvage_log_id;
 use super::{DamageCause, LogOffset, RawRecord, read_end_file};
 use crate::archive::{Archive, ArchiveWriter, Manifest};
@@ -22,7 +24,6 @@ use crate::tiers::{Tier, Tiers};
 use crate::{StorageError, StorageOptions, file};
 
 pub(crate) const SEGMENT_HEADER_BYTES: usize = 60;
-const SEGMENT_FILE_KIND: FileKind = FileKind::new(b"NUVALSEG", 1);
 /// A start takes this many missing files after a segment as the end of the log, and lists no
 /// directory. `log.end` is written once per this many segments, so it shows a longer gap.
 pub(super) const PROBED_SEGMENT_COUNT: u32 = 1024;
@@ -42,11 +43,16 @@ struct SegmentHeader {
     index: u32,
 }
 
+fn get_file_kind(version: FormatVersion) -> FileKind {
+    FileKind::new(b"NUVALSEG", version.0.into())
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct SegmentDirectory {
     pub ledger_id: LedgerId,
     pub log_id: LogId,
     pub tiers: Arc<Tiers>,
+    reader_version: Arc<AtomicU8>,
 }
 
 impl SegmentDirectory {
@@ -89,7 +95,25 @@ impl SegmentDirectory {
             }
             (None, None) => (None, None),
         };
-        Ok((Self { ledger_id, log_id, tiers: Arc::new(build_tiers(archive)) }, writer))
+        let segments = Self::new(ledger_id, log_id, build_tiers(archive));
+        segments.raise_reader_version(read_recorded_version(&segments.tiers)?);
+        Ok((segments, writer))
+    }
+
+    fn new(ledger_id: LedgerId, log_id: LogId, tiers: Tiers) -> Self {
+        let reader_version = Arc::new(FormatVersion::V1.0.into());
+        Self { ledger_id, log_id, tiers: Arc::new(tiers), reader_version }
+    }
+
+    /// C11: the lowest format version that a reader needs for every block of the log. It is the version of
+    /// `log.end` and of each segment header that is written or uploaded from now on. A release that lacks it
+    /// then refuses the copy, instead of reporting the records that it cannot verify as invalid.
+    pub fn get_reader_version(&self) -> FormatVersion {
+        FormatVersion(self.reader_version.load(Ordering::SeqCst))
+    }
+
+    pub fn raise_reader_version(&self, version: FormatVersion) {
+        self.reader_version.fetch_max(version.0, Ordering::SeqCst);
     }
 
     /// Takes the ledger ID and the log ID from `manifest`, or else from the majority of the first
@@ -98,7 +122,7 @@ impl SegmentDirectory {
         tiers: Tiers,
         manifest: Option<&Manifest>,
     ) -> Result<Option<Self>, StorageError> {
-        let unknown = Self { ledger_id: LedgerId::ZERO, log_id: LogId(0), tiers: Arc::new(tiers) };
+        let unknown = Self::new(LedgerId::ZERO, LogId(0), tiers);
         if let Some(&Manifest { ledger_id, log_id, .. }) = manifest {
             return Ok(Some(Self { ledger_id, log_id, ..unknown }));
         }
@@ -182,7 +206,7 @@ impl SegmentDirectory {
 
     fn read_header(&self, index: u32) -> Result<Option<SegmentHeader>, StorageError> {
         let bytes = self.read(LogOffset { segment: index, byte: 0 }, SEGMENT_HEADER_BYTES)?;
-        SEGMENT_FILE_KIND.decode(&bytes, &self.get_path(index))
+        get_file_kind(FormatVersion::LATEST).decode_unchanged_schema(&bytes, &self.get_path(index))
     }
 
     /// Returns what is wrong with the header of segment `index`, if anything.
@@ -204,7 +228,7 @@ impl SegmentDirectory {
 
     pub fn encode_header(&self, index: u32) -> Vec<u8> {
         let header = SegmentHeader { ledger_id: self.ledger_id, log_id: self.log_id, index };
-        SEGMENT_FILE_KIND.encode(&header)
+        get_file_kind(self.get_reader_version()).encode(&header)
     }
 
     /// Opens segment `index`, which is created if it is missing. Each write is durable on return.
@@ -341,8 +365,7 @@ mod tests {
             SegmentDirectory::open(root.path(), LogPart::First, LedgerId::ZERO, &options).unwrap();
         let indexes = [PROBED_SEGMENT_COUNT, 3 * PROBED_SEGMENT_COUNT];
         indexes.iter().for_each(|index| drop(directory.open_for_writing(*index).unwrap()));
-        write_end_file(&directory, LogOffset::from_segment(indexes[1]), Default::default())
-            .unwrap();
+        write_end_file(&directory, LogOffset::from_segment(indexes[1])).unwrap();
         assert_eq!(directory.list_segments_from(indexes[0]).unwrap(), indexes);
     }
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use crossbeam_channel::Receiver;
 use nuvale_execution::LogRecord;
+use nuvale_types::FormatVersion;
 
 use super::end_file::start_end_recorder;
 use super::preallocator::Preallocator;
@@ -37,6 +38,7 @@ impl LogWriter {
     ) -> Result<Self, StorageError> {
         let preallocator = Preallocator::start(log.open_segments.clone(), options)?;
         let end_recorder = start_end_recorder(log.clone())?;
+        let version = log.segments.get_reader_version();
         let (migrated_count, (done_sender, migration_done)) =
             (Arc::new(AtomicU64::new(0)), crossbeam_channel::bounded(1));
         let (thread_log, thread_migrated_count) = (log.clone(), migrated_count.clone());
@@ -49,7 +51,8 @@ impl LogWriter {
             }
         };
         let worker = Worker::spawn("log-write", crossbeam_channel::unbounded(), move |appends| {
-            let result = write_appends(&thread_log, &appends, preallocator, &mut on_durable);
+            let result =
+                write_appends(&thread_log, version, &appends, preallocator, &mut on_durable);
             if let Err(error) = result {
                 on_durable(Err(error));
             }
@@ -108,7 +111,9 @@ impl LogWriter {
     fn assign_extent(&mut self, content: RecordContent, append: &mut Append) {
         let extent = Extent { offset: self.end, length: content.get_length() as u32 };
         if let RecordContent::Record(record) = &content {
-            self.log.catalog.lock().insert(record, extent);
+            let mut catalog = self.log.catalog.lock();
+            catalog.insert(record, extent);
+            self.log.segments.raise_reader_version(catalog.reader_version);
         }
         self.end = extent.get_end();
         append.push((extent, content));
@@ -124,6 +129,7 @@ impl Drop for LogWriter {
 /// S3: one synchronous write covers all the records that were queued during the previous one.
 fn write_appends(
     log: &Log,
+    mut recorded_version: FormatVersion,
     appends: &Receiver<Append>,
     mut preallocator: Preallocator,
     on_durable: &mut impl FnMut(Result<u64, StorageError>),
@@ -151,6 +157,11 @@ fn write_appends(
             if matches!(content, RecordContent::Seal) {
                 break;
             }
+        }
+        // C11: `log.end` gets a version before the log gets the first block that needs it.
+        let version = log.segments.get_reader_version();
+        if std::mem::replace(&mut recorded_version, version) < version {
+            ignore_full_disk(log.record_durable_end())?;
         }
         let end = log.space.retry_write(|| appender.flush())?;
         drop(appender);

@@ -33,7 +33,11 @@ type Connection = tokio_rustls::client::TlsStream<TcpStream>;
 type Hello = (u32, u32, Digest, u8);
 
 pub async fn start_without_one_node() -> (TestCluster, MessageSigner) {
-    let mut cluster = TestCluster::start(4).await;
+    impersonate_node(TestCluster::start(4).await).await
+}
+
+/// Like [`start_without_one_node`], for a running `cluster` of four nodes.
+pub async fn impersonate_node(mut cluster: TestCluster) -> (TestCluster, MessageSigner) {
     cluster.append_lines(0, "entry").await;
     cluster.kill_nodes(&[IMPERSONATED_ID]).unwrap();
     let directory = cluster.get_directory();

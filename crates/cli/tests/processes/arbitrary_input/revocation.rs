@@ -22,7 +22,12 @@ async fn a_read_that_was_queued_before_a_revocation_returns_no_later_payload() {
     tokio::spawn(driver);
     let start_call = async |epoch| {
         let head = http::Request::post("https://nuvale/nuvale.v1.Ledger/ReadBlocks");
-        let request = ReadBlocksRequest { epoch, from_height: 1, max_block_count: 1000 };
+        let request = ReadBlocksRequest {
+            epoch,
+            from_height: 1,
+            max_block_count: 1000,
+            ..Default::default()
+        };
         let mut connection = connection.clone().ready().await.unwrap();
         let (response, mut body) = connection.send_request(head.body(()).unwrap(), false).unwrap();
         body.send_data(frame_message(request.encode_to_vec()).into(), true).unwrap();

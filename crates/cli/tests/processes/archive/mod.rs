@@ -36,7 +36,7 @@ fn invoke_initialization(cluster: &TestCluster, node_id: NodeId, url: &str) -> I
         .with_variables(&cluster.node_variables)
 }
 
-async fn configure_archive(cluster: &TestCluster, url: &str, storage_settings: &str) {
+pub async fn configure_archive(cluster: &TestCluster, url: &str, storage_settings: &str) {
     url.strip_prefix("file://").iter().for_each(|path| fs::create_dir_all(path).unwrap());
     for node_id in cluster.list_nodes() {
         invoke_initialization(cluster, node_id, url).run().await.expect_exit_code(0);
@@ -44,7 +44,7 @@ async fn configure_archive(cluster: &TestCluster, url: &str, storage_settings: &
     write_settings(cluster, url, storage_settings);
 }
 
-fn get_archive_directory(cluster: &TestCluster) -> (PathBuf, String) {
+pub fn get_archive_directory(cluster: &TestCluster) -> (PathBuf, String) {
     let path = cluster.get_directory().path().join("archive");
     let url = format!("file://{}", path.display());
     (path, url)
@@ -56,7 +56,7 @@ async fn wait_for_metric(cluster: &TestCluster, node_id: NodeId, name: &str, min
 }
 
 /// Returns a load under which each node has evicted its first segments.
-async fn start_archiving(cluster: &mut TestCluster) -> Load {
+pub async fn start_archiving(cluster: &mut TestCluster) -> Load {
     cluster.start_and_wait().await;
     let load = Load::start(cluster).await;
     for node_id in cluster.list_nodes() {
@@ -72,7 +72,7 @@ async fn restart_nodes(cluster: &mut TestCluster, node_ids: &[NodeId]) {
     cluster.start_and_wait().await;
 }
 
-fn invoke_archive_audit(cluster: &TestCluster, url: &str) -> Invocation {
+pub fn invoke_archive_audit(cluster: &TestCluster, url: &str) -> Invocation {
     let audit = Invocation::new("audit --json").with_arguments(["--archive", url]);
     audit
         .with_path("--cluster", cluster.get_directory().path())

@@ -96,9 +96,8 @@ async fn a_vote_that_arrives_while_its_sender_is_paused_becomes_evidence() {
     ExpectedEvidence::from_required(&expected).wait_for_evidence(&cluster).await;
 }
 
-#[tokio::test]
-async fn votes_that_are_over_1024_heights_apart_become_a_proof_of_several_lines() {
-    let (cluster, signer) = start_without_one_node().await;
+/// Sends two conflicting votes that are over 1,024 heights apart, and returns their distance.
+pub async fn send_distant_votes(cluster: &TestCluster, signer: &MessageSigner) -> u64 {
     let key = read_key_file(cluster.get_directory().get_member_key_file(MemberId(1))).unwrap();
     let options = ClientOptions { timeout: Duration::from_secs(60), ..ClientOptions::default() };
     let client =
@@ -116,8 +115,15 @@ async fn votes_that_are_over_1024_heights_apart_become_a_proof_of_several_lines(
     }
     append_entry().await;
     let fork = BlockId { digest: Digest::ZERO, ..lower };
-    send_messages(&cluster, 0, &signer, vec![build_vote(higher)]).await;
-    send_messages(&cluster, 1, &signer, vec![build_vote(fork)]).await;
+    send_messages(cluster, 0, signer, vec![build_vote(higher)]).await;
+    send_messages(cluster, 1, signer, vec![build_vote(fork)]).await;
+    higher.height.0 - lower.height.0
+}
+
+#[tokio::test]
+async fn votes_that_are_over_1024_heights_apart_become_a_proof_of_several_lines() {
+    let (cluster, signer) = start_without_one_node().await;
+    let distance = send_distant_votes(&cluster, &signer).await;
 
     let read_lines = async |options: &str| {
         let mut lines = Vec::new();
@@ -135,7 +141,7 @@ async fn votes_that_are_over_1024_heights_apart_become_a_proof_of_several_lines(
     let lines = read_lines("").await;
     cluster.verify_lines(&lines).await;
     let header_counts = lines.iter().map(|line| line["headers"].as_array().unwrap().len() as u64);
-    assert_eq!(header_counts.sum::<u64>(), higher.height.0 - lower.height.0);
+    assert_eq!(header_counts.sum::<u64>(), distance);
 
     let mut altered = lines.clone();
     altered[1]["headers"][0]["timestamp_ms"] = 1.into();

@@ -3,7 +3,7 @@
 mod behaviors;
 mod equivocation;
 mod evidence;
-mod late_vote;
+pub mod late_vote;
 mod leader_change;
 mod pinned_view;
 pub mod recorded_load;

@@ -10,7 +10,7 @@ mod false_reports;
 pub mod identities;
 mod join;
 pub mod lost_history;
-mod lost_state;
+pub mod lost_state;
 mod nodes;
 mod operators;
 mod outdated_logs;

@@ -4,14 +4,20 @@ use std::fs;
 use std::path::PathBuf;
 
 use futures::future::join_all;
-use nuvale_test_support::expect_failure;
 use nuvale_testkit::local_cluster::ClusterSpecification;
 use nuvale_types::{FormatVersion, NodeId};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use super::stored_data::{check_nodes, open_cluster_fixture};
 use super::{FIRST_FIXTURE, activate_latest_version, check_ledger, open_fixture};
-use crate::support::{EXECUTABLE, Load, Outcome, TIMEOUT, TestCluster, wait_until};
+use crate::arbitrary_input::peers::impersonate_node;
+use crate::archive::{
+    configure_archive, get_archive_directory, invoke_archive_audit, start_archiving,
+};
+use crate::faults::late_vote::send_distant_votes;
+use crate::reconfiguration::disaster::install_plan;
+use crate::reconfiguration::lost_state::invoke_export;
+use crate::support::{EXECUTABLE, Invocation, Load, Outcome, TIMEOUT, TestCluster, wait_until};
 
 const PREVIOUS_VERSION: &str = "0.7.0";
 const VERSION_ERROR: &str = "format_version is 2, and this program supports 1";
@@ -20,15 +26,24 @@ fn get_previous_executable() -> PathBuf {
     std::env::var_os("NUVALE_PREVIOUS_RELEASE").unwrap().into()
 }
 
-/// A new ledger of the previous release, with its nodes and clients.
-async fn start_previous_release() -> TestCluster {
+async fn create_version_1_cluster(node_count: u16) -> TestCluster {
     let specification = ClusterSpecification {
-        node_count: 4,
+        node_count,
         member_count: 4,
         format_version: FormatVersion::V1,
         ..Default::default()
     };
-    let mut cluster = TestCluster::create_from(specification).await;
+    TestCluster::create_from(specification).await
+}
+
+/// Expects an audit to refuse a file's version, and to print no result.
+async fn expect_refused_copy(audit: Invocation) {
+    assert_eq!(audit.expect_error(1, "use a newer build").await.stdout, "");
+}
+
+/// A new ledger of the previous release, with its nodes and clients.
+async fn start_previous_release() -> TestCluster {
+    let mut cluster = create_version_1_cluster(4).await;
     cluster.executable = get_previous_executable();
     cluster.client_executable = get_previous_executable();
     cluster.start_and_wait().await;
@@ -143,26 +158,97 @@ async fn the_cluster_of_0_1_0_continues_after_the_previous_release_has_converted
 /// Its close records have 5 signatures, and that release accepts 4 control records in a batch.
 #[tokio::test]
 #[ignore = "needs NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
-async fn known_issue_its_audit_accepts_a_ledger_whose_max_faulty_is_4() {
-    let specification = ClusterSpecification {
-        node_count: 13,
-        member_count: 1,
-        format_version: FormatVersion::V1,
-        ..Default::default()
-    };
-    let mut cluster = TestCluster::create_from(specification).await;
+async fn its_audit_is_refused_once_a_ledger_whose_max_faulty_is_4_has_a_close_record() {
+    let mut cluster = create_version_1_cluster(13).await;
     cluster.start_and_wait().await;
     let until = cluster.append_lines(0, "entry").await[0]["recorded_at"].clone();
     let export = format!("export --timeout 60s --until {}", until.as_str().unwrap());
     cluster.invoke_as_auditor(&export).read_json().await;
+    // An audit ends with the last entry.
+    let receipts = cluster.append_lines(0, "after the close record").await;
     let audit = "audit --timeout 60s";
     cluster.invoke_as_auditor(audit).run().await.expect_exit_code(0);
+    cluster.invoke_as_auditor("read --node 0 --min-size 2 --timeout 60s").read_json().await;
 
     cluster.client_executable = get_previous_executable();
-    let outcome = cluster.invoke_as_auditor(audit).run().await;
-    let is_accepted = outcome.exit_code == Some(0);
-    assert!(is_accepted || outcome.stderr.contains("control record count"), "{}", outcome.stderr);
-    expect_failure(is_accepted);
+    cluster.verify_lines(&receipts).await;
+    let outcome = cluster.invoke_as_auditor(audit).expect_error(1, "upgrade the client").await;
+    assert_eq!(outcome.stdout, "");
+    expect_refused_copy(cluster.invoke_from_genesis("audit --data-dir nodes/0/data")).await;
+}
+
+#[tokio::test]
+#[ignore = "needs NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
+async fn its_audit_accepts_an_archive_until_the_activation_and_then_refuses_it() {
+    let mut cluster = create_version_1_cluster(4).await;
+    let (_, url) = get_archive_directory(&cluster);
+    configure_archive(&cluster, &url, "").await;
+    let load = start_archiving(&mut cluster).await;
+    let invoke_previous_audit = |cluster: &mut TestCluster| {
+        cluster.client_executable = get_previous_executable();
+        let audit = cluster.invoke_from_genesis("audit --json").with_arguments(["--archive", &url]);
+        cluster.client_executable = EXECUTABLE.into();
+        audit
+    };
+    invoke_previous_audit(&mut cluster).read_json().await;
+
+    activate_latest_version(&cluster).await;
+    let receipt = cluster.append_lines(3, "of version 2").await.remove(0);
+    wait_until("the archive has the activation", async || {
+        let summary = invoke_archive_audit(&cluster, &url).read_json().await.remove(0);
+        summary["entry_count"].as_u64() > receipt["position"].as_u64()
+    })
+    .await;
+    load.finish().await;
+    expect_refused_copy(invoke_previous_audit(&mut cluster)).await;
+}
+
+#[tokio::test]
+#[ignore = "needs NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
+async fn its_audit_refuses_a_directory_after_an_unproved_tail() {
+    let mut cluster = create_version_1_cluster(4).await;
+    cluster.start_and_wait().await;
+    let mut receipts = cluster.append_lines(0, "before the recovery").await;
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+    cluster.kill_all_nodes();
+    invoke_export(&cluster, NodeId(0), "").run().await.expect_exit_code(0);
+    let edits = cluster.generate_nodes(&[4, 5, 6]).await
+        + " --replace 1=4 --replace 2=5 --replace 3=6 --accept-unproved-tail";
+    install_plan(&cluster, &["0.report".into()], &edits).await;
+    cluster.start_and_wait().await;
+    receipts.extend(cluster.append_lines(0, "after the recovery").await);
+    cluster.verify_from_genesis(&receipts).await;
+
+    // The version must outlast a restart.
+    let node_ids = cluster.list_running_nodes();
+    cluster.stop_nodes(&node_ids).await.unwrap();
+    cluster.start_and_wait().await;
+    cluster.stop_nodes(&node_ids).await.unwrap();
+    let audit = "audit --json --data-dir nodes/0/data";
+    let summary = cluster.invoke_from_genesis(audit).read_json().await.remove(0);
+    assert_eq!(summary["unproved_tails"].as_array().unwrap().len(), 1);
+    cluster.client_executable = get_previous_executable();
+    for node_id in node_ids {
+        let audit = format!("audit --data-dir nodes/{node_id}/data");
+        expect_refused_copy(cluster.invoke_from_genesis(&audit)).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
+async fn its_evidence_command_is_refused_if_a_proof_omits_headers() {
+    let mut cluster = create_version_1_cluster(4).await;
+    cluster.start_and_wait().await;
+    let (mut cluster, signer) = impersonate_node(cluster).await;
+    send_distant_votes(&cluster, &signer).await;
+    for node_id in cluster.list_running_nodes() {
+        let evidence = format!("evidence --timeout 60s --node {node_id}");
+        let has_lines = async || !cluster.invoke_as_auditor(&evidence).read_json().await.is_empty();
+        wait_until("the evidence is printed", has_lines).await;
+    }
+    cluster.client_executable = get_previous_executable();
+    let evidence = cluster.invoke_as_auditor("evidence --timeout 60s");
+    assert_eq!(evidence.expect_error(1, "upgrade the client").await.stdout, "");
 }
 
 #[tokio::test]
@@ -227,7 +313,5 @@ async fn its_clients_fail_without_a_wrong_answer_after_the_activation() {
     cluster.invoke_from_genesis("verify receipt.jsonl").expect_error(1, "newer epoch proofs").await;
     cluster.invoke_as_operator("verify receipt.jsonl").expect_error(2, VERSION_ERROR).await;
 
-    // The timeouts above exceed the interval at which a running node writes `log.end`.
-    let audit = cluster.invoke_from_genesis("audit --data-dir nodes/0/data");
-    assert_eq!(audit.expect_error(1, "use a newer build").await.stdout, "");
+    expect_refused_copy(cluster.invoke_from_genesis("audit --data-dir nodes/0/data")).await;
 }

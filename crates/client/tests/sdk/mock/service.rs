@@ -324,7 +324,8 @@ impl Ledger for MockService {
         request: Request<ReadHeadersRequest>,
     ) -> Answer<ReadHeadersResponse> {
         let ReadHeadersRequest { epoch, max_height: from_height, .. } = request.into_inner();
-        let request = ReadBlocksRequest { epoch, from_height, max_block_count: 1 };
+        let request =
+            ReadBlocksRequest { epoch, from_height, max_block_count: 1, ..Default::default() };
         let page = self.get_ledger()?.lock().read_blocks(request);
         let find_header = |full: &FullBlock| decode::<Block>(&full.block).unwrap().header;
         let headers = Vec::from_iter(page.blocks.first().map(find_header));
