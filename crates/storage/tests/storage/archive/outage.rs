@@ -242,7 +242,9 @@ fn an_archive_that_returns_is_not_failing_during_a_rate_limited_upload() {
     wait_until("the failure is reported", || get_status(&node).is_failing);
     tiers.store.set_hook(|_, _| Response::Normal);
     wait_until("the recovery is reported", || !get_status(&node).is_failing);
-    assert!(!tiers.get_object_path(SEGMENT).exists());
+    // The prefix may not exist before the first upload.
+    let mut entries = fs::read_dir(tiers.get_archive_path()).unwrap();
+    assert!(entries.all(|entry| !entry.unwrap().path().join(SEGMENT).exists()));
 }
 
 #[test]
