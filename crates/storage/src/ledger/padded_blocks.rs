@@ -3,14 +3,15 @@
 
 use std::ops::Range;
 
-use nuvale_execution::{BlockKey, merge_ranges};
+use nuvale_execution::{BlockKey, LostRanges, merge_ranges};
 
-use super::{Holding, HoldingRange, Ledger};
+use super::{Holding, HoldingRange, Ledger, LedgerReader};
 use crate::envelope::FileKind;
+use crate::file::{PAGE_BYTES, align_down};
 use crate::file_id::FileId;
 use crate::index::{BlockRow, TableId};
 use crate::log::{LogId, RECORD_HEADER_BYTES, RecordContent};
-use crate::{RawRecord, RecordKind, StorageError, file};
+use crate::{LogOffset, RawRecord, RecordKind, StorageError, file};
 
 const FILE_NAME: &str = "padded.blocks";
 const PADDED_BLOCKS_FILE_KIND: FileKind = FileKind::new(b"NUVALPAD", 1);
@@ -87,9 +88,12 @@ impl Ledger {
         }
         // The archiver makes a damaged object local first.
         if self.is_evicted(offset)
-            || self.parse_block(&row, &self.log.read_extent(extent)?).is_some()
+            || self.has_unreadable_lost_page(offset, extent.get_end().byte)?
         {
             return Ok(false);
+        }
+        if self.parse_block(&row, &self.log.read_extent(extent)?).is_some() {
+            return Ok(true);
         }
         // The padded segment may replace its object, which must then not have the block either.
         let file = FileId::Segment(segment);
@@ -110,25 +114,90 @@ impl Ledger {
         Ok(true)
     }
 
+    /// Whether the disk fails to read a page from `start` to `end_byte` that may have a block of a signed loss.
+    /// The failure may be transient and the block the only copy, so nothing may overwrite that page.
+    pub(super) fn has_unreadable_lost_page(
+        &self,
+        start: LogOffset,
+        end_byte: u32,
+    ) -> Result<bool, StorageError> {
+        let (lost, file) = (self.get_lost_ranges(), FileId::Segment(start.segment));
+        if *lost == LostRanges::default() {
+            return Ok(false);
+        }
+        let file_bytes = self.tiers().find_local_bytes(file)?.unwrap_or(0);
+        let end_byte = file_bytes.min(end_byte.into()).next_multiple_of(PAGE_BYTES as u64) as u32;
+        let start = LogOffset { byte: align_down(start.byte.into()) as u32, ..start };
+        let last_row = self.count_blocks_before(LogOffset { byte: end_byte, ..start })?;
+        let row_end = self.get_row_count(TableId::Blocks).min(last_row + 1);
+        let is_lost = |row| lost.contains_block(self.index.read().get_block_height(row));
+        if !(self.count_blocks_before(start)?..row_end).any(is_lost) {
+            return Ok(false);
+        }
+        let disk = &self.tiers().disk;
+        let initial_count = disk.get_unreadable_page_count();
+        self.log.segments.read(start, end_byte.saturating_sub(start.byte) as usize)?;
+        let is_unreadable = disk.get_unreadable_page_count() > initial_count;
+        if is_unreadable {
+            tracing::error!(
+                %file,
+                "an unreadable page may have the only copy of a lost block, and is not repaired: if the \
+                 failure is permanent, stop the node and replace the file with a copy from `dd conv=noerror,sync`"
+            );
+        }
+        Ok(is_unreadable)
+    }
+
+    /// An operator may have put back a file or an object. Reads each padded range up to its first padding.
+    pub(super) fn recheck_padding(&self, reader: LedgerReader<'_>) {
+        let padded_rows = self.padded_blocks.lock().rows.clone();
+        let is_restored = |row: u64| {
+            self.read_block_record(reader, row).is_some_and(|it| !self.record_padding(row, &it))
+        };
+        padded_rows.into_iter().for_each(|mut rows| _ = rows.all(is_restored));
+        if let Err(error) = self.flush_padded_blocks() {
+            tracing::warn!(%error, "cannot yet update the list of padded blocks");
+        }
+    }
+
+    pub(super) fn has_padded_block(&self, segment: u32) -> Result<bool, StorageError> {
+        let padded_rows = self.padded_blocks.lock().rows.clone();
+        if padded_rows.is_empty() {
+            return Ok(false);
+        }
+        let rows = self.find_segment_rows(segment)?;
+        Ok(padded_rows.iter().any(|it| it.start < rows.end && rows.start < it.end))
+    }
+
+    /// The intact record that has the extent of the block in `row_index`.
+    fn read_block_record(&self, reader: LedgerReader<'_>, row_index: u64) -> Option<RawRecord> {
+        let row = reader.read_row::<BlockRow>(TableId::Blocks, row_index).ok()?;
+        if !reader.may_read_archive && self.is_evicted(row.extent.offset) {
+            return None;
+        }
+        let bytes = self.log.read_extent(row.extent).ok()?;
+        let record = RawRecord::parse(self.log.segments.log_id, row.extent.offset, &bytes)?;
+        (record.extent == row.extent).then_some(record)
+    }
+
     /// Whether the unreadable block in `row_index` is padded, and so awaits no repair.
     pub(super) fn check_padding(&self, row_index: u64) -> bool {
-        let read_record = || {
-            let row = self.get_reader().read_row::<BlockRow>(TableId::Blocks, row_index).ok()?;
-            let bytes = self.log.read_extent(row.extent).ok()?;
-            let record = RawRecord::parse(self.log.segments.log_id, row.extent.offset, &bytes)?;
-            (record.extent == row.extent).then_some(record)
-        };
         let block = self.index.read().get_block_height(row_index);
         (self.get_lost_ranges().contains_block(block)
             || self.padded_blocks.lock().contains_row(row_index))
-            && read_record().is_some_and(|record| self.record_padding(row_index, &record))
+            && self
+                .read_block_record(self.get_reader(), row_index)
+                .is_some_and(|it| self.record_padding(row_index, &it))
     }
 
     /// Returns whether `record`, which has the extent of the block in `row_index`, is padding.
     pub(super) fn record_padding(&self, row_index: u64, record: &RawRecord) -> bool {
         let is_padding = record.kind == RecordKind::Padding;
-        if is_padding {
-            self.padded_blocks.lock().insert_row(row_index);
+        let mut padded = self.padded_blocks.lock();
+        match (is_padding, padded.contains_row(row_index)) {
+            (true, false) => padded.insert_row(row_index),
+            (false, true) => padded.remove_row(row_index),
+            _ => {}
         }
         is_padding
     }
@@ -177,6 +246,7 @@ impl Ledger {
                 |(blocks, positions)| HoldingRange { blocks, positions, holding: Holding::Damaged };
             let ranges = ranges.into_iter().map(build_range).collect();
             *self.padded_blocks.lock() = PaddedBlocks { flushed_rows: rows.clone(), rows, ranges };
+            self.recheck_padding(self.get_reader().without_archive());
         }
         Ok(())
     }

@@ -99,6 +99,13 @@ impl Ledger {
         }
         self.restore_last_segment()?;
         if self.parse_block(&row, &self.log.read_extent(extent)?).is_none() {
+            let (epoch, height) = (header.epoch, header.height);
+            // J7: the peer that has a block outside the signed losses may lack its neighbors.
+            if !self.get_lost_ranges().contains_block((epoch, height))
+                && self.has_unreadable_lost_page(extent.offset, extent.get_end().byte)?
+            {
+                return Err(StorageError::DamagedBlock { epoch, height });
+            }
             self.check_adjacent_records(extent)?;
             let LogOffset { segment, .. } = extent.offset;
             let result = match self.replacements.lock().contains_key(&segment) {
@@ -112,7 +119,6 @@ impl Ledger {
                 Err(error) => return Err(error),
                 // A disk may accept the write and still fail the read.
                 Ok(_) if self.parse_block(&row, &self.log.read_extent(extent)?).is_none() => {
-                    let (epoch, height) = (header.epoch, header.height);
                     return Err(StorageError::DamagedBlock { epoch, height });
                 }
                 Ok(_) => {
@@ -197,6 +203,9 @@ impl Ledger {
         self.store_damaged_segment(start.segment)?;
         if start.byte == 0 {
             self.status.lock().found_damage_total += 1;
+            if self.has_unreadable_lost_page(start, LogOffset::START.byte)? {
+                return Ok(());
+            }
             self.log.segments.save_damaged_bytes(start, end)?;
             return self.log.overwrite(start, &self.log.segments.encode_header(start.segment));
         }
@@ -226,6 +235,9 @@ impl Ledger {
             return Ok(());
         }
         self.status.lock().found_damage_total += 1;
+        if self.has_unreadable_lost_page(start, end.unwrap_or(u32::MAX))? {
+            return Ok(());
+        }
         self.log.segments.save_damaged_bytes(start, end)?;
         if let Some(certificate) = self.get_epoch_certificate_before(next_row) {
             let length = certificate.get_length();

@@ -89,6 +89,7 @@ impl Repairer {
             if let Err(error) = ledger.restore_manifest_files() {
                 tracing::error!(%error, "cannot restore the archive's manifest");
             }
+            ledger.recheck_padding(ledger.get_reader());
         }
         self.continue_search(ledger, stop);
         self.padding_backoff.run_step(|| Ok(ledger.pad_lost_blocks().map(|()| true)?));

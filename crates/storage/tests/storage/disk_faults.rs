@@ -23,17 +23,17 @@ const PAGE_BYTES: u64 = 4096;
 
 /// Fails each read that touches a bad page, until that page is written.
 #[derive(Debug)]
-struct BadPages {
+pub struct BadPages {
     errno: Errno,
-    pages: Mutex<BTreeSet<(PathBuf, u64)>>,
+    pub pages: Mutex<BTreeSet<(PathBuf, u64)>>,
 }
 
 impl BadPages {
-    fn new(errno: Errno, pages: impl IntoIterator<Item = (PathBuf, u64)>) -> Arc<Self> {
+    pub fn new(errno: Errno, pages: impl IntoIterator<Item = (PathBuf, u64)>) -> Arc<Self> {
         Arc::new(Self { errno, pages: Mutex::new(pages.into_iter().collect()) })
     }
 
-    fn build_options(self: &Arc<Self>) -> StorageOptions {
+    pub fn build_options(self: &Arc<Self>) -> StorageOptions {
         StorageOptions { page_io: self.clone(), ..build_options() }
     }
 }
@@ -64,7 +64,7 @@ impl PageIo for BadPages {
     }
 }
 
-fn locate_page(directory: &Path, record: &RawRecord) -> (PathBuf, u64) {
+pub fn locate_page(directory: &Path, record: &RawRecord) -> (PathBuf, u64) {
     let offset = record.extent.offset;
     (get_segment_path(directory, offset.segment), u64::from(offset.byte) / PAGE_BYTES)
 }

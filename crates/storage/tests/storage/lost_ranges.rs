@@ -7,8 +7,10 @@ use nuvale_execution::{CommittedState, JoinSnapshot, LostRange, LostRanges};
 use nuvale_storage::{Holding, LogItem, RecordKind, StorageError, install_join_snapshot};
 use nuvale_types::merkle::{SubtreeSource, prove_inclusion, verify_inclusion};
 use nuvale_types::{Digest, Epoch, Height};
+use rustix::io::Errno;
 use tempfile::tempdir;
 
+use crate::disk_faults::{BadPages, locate_page};
 use crate::harness::*;
 use crate::join::build_snapshot;
 
@@ -210,6 +212,62 @@ fn a_survivor_pads_its_lost_blocks_and_takes_them_from_a_peer_later() {
     }
     wait_until("no block is padded", || ledger.list_history_gaps().is_empty());
     history.assert_matches(ledger);
+}
+
+/// This node may be the only one with those blocks, so no repair could undo a write.
+#[test]
+fn a_transient_read_failure_destroys_no_restored_block() {
+    let (history, directory) = (build_history(), tempdir().unwrap());
+    history.write_to(directory.path(), history.commits.len());
+    let mut records = read_records(directory.path());
+    records.retain(|record| record.kind == RecordKind::Block);
+    let disk = BadPages::new(Errno::IO, []);
+    let mut node = TestNode::open(directory.path(), enable_scrubber(disk.build_options()));
+    node.storage.apply_lost_ranges(&build_lost_ranges(&history, true));
+    let ledger = &node.storage.ledger;
+    let pages = records[LOST_INDEXES].iter().map(|it| locate_page(directory.path(), it));
+    disk.pages.lock().extend(pages);
+    wait_until("the damage is found", || ledger.get_status().found_damage_total > 0);
+    // The peers have only the blocks outside the loss.
+    for _ in 0..20 {
+        for (_, block) in
+            history.iter_blocks().enumerate().take(60).filter(|it| !LOST_INDEXES.contains(&it.0))
+        {
+            ledger.repair_block(block).ok();
+        }
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    assert_eq!(ledger.list_history_gaps(), []);
+    disk.pages.lock().clear();
+    history.assert_matches(ledger);
+    for (_, block) in history.iter_blocks().enumerate().filter(|it| !LOST_INDEXES.contains(&it.0)) {
+        ledger.repair_block(block).unwrap();
+    }
+    wait_until("no damage is listed", || !ledger.get_status().has_local_damage());
+}
+
+/// A wipe would otherwise erase the only copy of those blocks.
+#[test]
+fn a_segment_that_is_put_back_ends_the_gap_of_its_padded_blocks() {
+    let (history, directory) = (build_history(), tempdir().unwrap());
+    history.write_to(directory.path(), history.commits.len());
+    let mut records = read_records(directory.path());
+    records.retain(|record| record.kind == RecordKind::Block);
+    let paths = records[LOST_INDEXES].iter().map(|it| locate_page(directory.path(), it).0);
+    let backup = Vec::from_iter(paths.map(|path| (std::fs::read(&path).unwrap(), path)));
+    records[LOST_INDEXES].iter().for_each(|record| damage_record(directory.path(), record));
+    let lost = build_lost_ranges(&history, true);
+    let mut node = TestNode::open(directory.path(), enable_scrubber(build_options()));
+    node.storage.apply_lost_ranges(&lost);
+    wait_until("the lost blocks are padded", || {
+        let ledger = &node.storage.ledger;
+        !ledger.list_history_gaps().is_empty() && !ledger.get_status().has_local_damage()
+    });
+    drop(node);
+    backup.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+    let node = open_with_loss(directory.path(), &lost);
+    history.assert_matches(&node.storage.ledger);
+    assert_eq!(node.storage.ledger.list_history_gaps(), []);
 }
 
 /// The rebuild of a page replays the log, which ends at the padding.

@@ -1,5 +1,8 @@
 //! J7: only one node holds the restored blocks of a signed loss.
 
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
 use nuvale_types::NodeId;
 
 use super::lost_history::{
@@ -25,6 +28,30 @@ async fn a_holder_that_stops_during_the_transfer_of_restored_blocks_is_not_remov
     cluster.prepare_change("--replace 4=6").await;
     let submit = cluster.invoke_as_operator("configuration submit --timeout 10s change.json");
     submit.expect_error(1, "lacks lost entries that node 4 may hold").await;
+}
+
+/// A segment that is zeroed for one read simulates the failure.
+#[tokio::test]
+async fn a_holder_of_restored_blocks_is_neither_wiped_nor_removed_after_a_transient_read_failure() {
+    let mut cluster = start_lost_block_transfer(1000).await;
+    cluster.start_standby_nodes(&[6]).await;
+    cluster.prepare_change("--replace 4=6").await;
+    let segment_path = cluster.resolve_path("nodes/4/data/log/0000000000.segment");
+    let bytes = fs::read(&segment_path).unwrap();
+    let offset = memchr::memmem::rfind(&bytes, &[b'x'; 1000]).unwrap() - 100_000;
+    let segment_file = File::options().write(true).open(segment_path).unwrap();
+    segment_file.write_all_at(&vec![0; 50_000], offset as u64).unwrap();
+    cluster.invoke_as_operator("status --verify --node 4 --timeout 5s").run().await;
+    wait_for_status(&cluster, HOLDER_ID, |status| status.lost_entry_count > 0).await;
+    cluster.stop_nodes(&[HOLDER_ID]).await.unwrap();
+    segment_file.write_all_at(&bytes, 0).unwrap();
+    cluster.start_and_wait().await;
+    let status = wait_for_status(&cluster, HOLDER_ID, |_| true).await;
+    assert_eq!(status.lost_entry_count, 0);
+    let cause = "lacks lost entries that node 4 may hold";
+    let submit = cluster.invoke_as_operator("configuration submit --timeout 15s change.json");
+    submit.expect_error(1, cause).await;
+    crate::wipe::invoke_wipe(&cluster, HOLDER_ID, "15s").expect_error(1, cause).await;
 }
 
 #[tokio::test]

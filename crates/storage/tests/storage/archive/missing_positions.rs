@@ -74,3 +74,36 @@ fn a_segment_with_lost_blocks_is_archived_again_with_its_other_blocks() {
         assert!(!ledger.get_status().has_local_damage());
     }
 }
+
+/// Alters the object of `SEGMENT`, signs its loss, and returns the node once padding has replaced that object.
+fn pad_altered_object(tiers: &Tiers) -> TestNode {
+    overwrite_bytes(&tiers.get_object_path(SEGMENT), 1000, b"altered");
+    let exported = tiers.open(build_options()).storage.ledger.scan_holdings(Default::default());
+    let mut lost = LostRanges::default();
+    lost.insert_blocks(exported.list_unreadable_blocks());
+    let mut node = tiers.open(tiers.build_options());
+    node.storage.apply_lost_ranges(&lost.into());
+    read_all_leaves(&node.storage.ledger).unwrap_err();
+    wait_until("the object is replaced", || get_status(&node).restored_file_total > 0);
+    tiers.wait_until_evicted(&[SEGMENT]);
+    node
+}
+
+/// The altered chunk has other, intact records, which no download returns.
+#[test]
+fn the_bytes_of_an_object_that_padding_replaces_are_kept() {
+    let tiers = Tiers::with_history();
+    let mut expected = fs::read(tiers.get_object_path(SEGMENT)).unwrap();
+    expected[1000..1007].copy_from_slice(b"altered");
+    let _node = pad_altered_object(&tiers);
+    let mut entries = fs::read_dir(tiers.get_data_path("damaged")).into_iter().flatten();
+    assert!(entries.any(|entry| fs::read(entry.unwrap().path()).unwrap() == expected));
+}
+
+#[test]
+fn known_issue_a_node_asks_its_peers_for_padded_blocks_that_it_has_archived() {
+    let tiers = Tiers::with_history();
+    let node = pad_altered_object(&tiers);
+    let blocks = node.storage.ledger.list_replaceable_padding().unwrap();
+    nuvale_test_support::expect_failure(!blocks.is_empty());
+}
