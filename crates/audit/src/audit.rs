@@ -89,6 +89,8 @@ impl Audit {
             copies: copies.collect::<Result<_, AuditError>>()?,
             cutoffs: CutoffChecker::new(std::mem::take(&mut self.expectations.cutoffs)),
             expectations: self.expectations,
+            losses: self.losses.clone(),
+            last_slot: start.state.get_epoch_and_height(),
             totals: start.totals,
             totals_before_gap: None,
             earlier_offsets: start.block_offsets.clone(),
@@ -216,6 +218,9 @@ impl Audit {
 struct Comparison {
     copies: Vec<LedgerCopy>,
     expectations: Expectations,
+    losses: ResumeStates,
+    /// Of the last compared block.
+    last_slot: Slot,
     /// Of the blocks that all checks have passed.
     totals: Totals,
     /// Set once the audit has passed entries that no copy has.
@@ -231,6 +236,7 @@ impl Comparison {
         self.expectations.start_at(self.copies[0].state().tip().checkpoint);
         while let Some(CommittedBlock { block, payload_bytes }) = self.take_agreed_block()? {
             self.skip_gap_before(get_slot(&block));
+            self.check_signed_boundaries(&block)?;
             if let Err(contradiction) =
                 self.expectations.check_block(&block, self.totals.checkpoint.size)
             {
@@ -295,13 +301,44 @@ impl Comparison {
         Err(AuditError::MissingEntries { name, positions, size: copy.get_size() })
     }
 
+    /// J6: across a gap, only the signed `before` shows that both sides are of one ledger. The height of an
+    /// unconfirmed one may be false, so this compares checkpoints.
+    fn check_signed_boundaries(&mut self, block: &ExecutedBlock) -> Result<(), Finding> {
+        let (slot, actual) = (get_slot(block), block.execution.checkpoint);
+        let contradicts_block = |range: &LostRange| {
+            let expected = range.before.checkpoint;
+            let is_comparable = expected.size == actual.size
+                || range.is_before_confirmed && range.before.height == slot.1;
+            range.before_epoch == slot.0 && is_comparable && expected != actual
+        };
+        // A recovery from earlier backups may have dropped the boundary.
+        if block.full_block.block.header.is_recovery()
+            || !self.losses.iter().any(|(range, _)| contradicts_block(range))
+        {
+            return Ok(());
+        }
+        let (name, (epoch, height)) = (&self.get_longest_copy().name, slot);
+        let description = format!(
+            "a signed loss follows another ledger than {name}, which has root {} in block {height} of \
+             epoch {epoch}",
+            actual.root
+        );
+        Err(self.report_fork(self.totals.checkpoint.size, description, slot, None))
+    }
+
     fn skip_gap_before(&mut self, slot: Slot) {
         let gaps = self.copies.iter().flat_map(|copy| &copy.gaps).filter(|gap| gap.0 < slot);
         let end = gaps.map(|(_, positions)| positions.end).max().unwrap_or(0);
-        if end > self.totals.checkpoint.size {
-            self.totals_before_gap.get_or_insert(self.totals);
+        let (last_epoch, last_height) = std::mem::replace(&mut self.last_slot, slot);
+        let (size, skips_blocks) =
+            (self.totals.checkpoint.size, slot.0 == last_epoch && slot.1 > last_height.next());
+        // T3: a gap without entries may have the anchor of earlier ones.
+        if end > size || skips_blocks {
             self.block_times.skip_gap();
-            self.cutoffs.skip_gap(end);
+            self.cutoffs.skip_gap(end.max(size));
+        }
+        if end > size {
+            self.totals_before_gap.get_or_insert(self.totals);
             self.totals.checkpoint.size = end;
             self.expectations.discard_prefix(end);
         }

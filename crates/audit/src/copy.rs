@@ -64,6 +64,8 @@ pub(crate) struct LedgerCopy {
     committed_blocks: VecDeque<CommittedBlock>,
     recent_records: VecDeque<(LogRecord, Option<LogOffset>)>,
     uncommitted_bytes: UncommittedBytes,
+    /// Whether the replay has failed because the source lacks earlier records.
+    lacks_records: bool,
     has_torn_tail: bool,
     lacks_later_segments: bool,
     has_read_source: bool,
@@ -102,6 +104,7 @@ impl LedgerCopy {
             committed_blocks: VecDeque::new(),
             recent_records: VecDeque::new(),
             uncommitted_bytes: Default::default(),
+            lacks_records: false,
             has_torn_tail: false,
             lacks_attachments: false,
             lacks_later_segments: false,
@@ -391,7 +394,10 @@ impl LedgerCopy {
                 let cause = format!("{MAX_UNCOMMITTED_BYTES} bytes of records commit nothing");
                 Err(self.report_invalid_item(item, self.get_size(), cause))
             }
-            Err(error) => Err(self.report_invalid_item(item, self.locate_defect(None), error)),
+            Err(error) => {
+                self.lacks_records = Replay::is_missing_record(&error);
+                Err(self.report_invalid_item(item, self.locate_defect(None), error))
+            }
         }
     }
 

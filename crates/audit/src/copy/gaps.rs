@@ -5,7 +5,7 @@ use nuvale_storage::{LogOffset, StorageError};
 
 use super::{Interruption, LedgerCopy};
 use crate::chunk::CommittedBlock;
-use crate::{AuditError, FindingKind, Source};
+use crate::{AuditError, Source};
 
 impl LedgerCopy {
     /// `next` is untrusted, so a gap counts as empty only if it changes nothing that is verified.
@@ -52,16 +52,18 @@ impl LedgerCopy {
         interruption: &Interruption,
     ) -> Result<bool, Interruption> {
         let (tip, losses) = (self.state().get_epoch_and_height(), self.losses.clone());
-        let may_be_in_range = |range: &LostRange| match (interruption, &self.source) {
+        let lacks_block = match (interruption, &self.source) {
             (
                 Interruption::Error(AuditError::Client(_) | AuditError::MissingBlock { .. }),
                 Source::Node(_),
-            ) => tip < (range.resume.epoch, range.resume.height),
-            (Interruption::Finding(finding), Source::Directory(_)) => {
-                finding.kind == FindingKind::Invalid && tip <= range.get_before_key()
+            ) => true,
+            (Interruption::Finding(_), Source::Directory(_)) => {
+                std::mem::take(&mut self.lacks_records)
             }
             _ => false,
         };
+        let may_be_in_range =
+            |range: &LostRange| lacks_block && tip < (range.resume.epoch, range.resume.height);
         let mut candidates = Vec::from_iter(losses.iter().filter(|(it, _)| may_be_in_range(it)));
         candidates.sort_by_key(|(range, _)| range.resume);
         let Some((_, resume)) = candidates.into_iter().find(|(it, _)| self.commit_boundary(it))

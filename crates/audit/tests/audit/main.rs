@@ -5,6 +5,7 @@ mod attachments;
 mod cutoffs;
 mod forks;
 mod harness;
+mod losses;
 mod resume;
 mod tampering;
 mod valid;

@@ -22,6 +22,9 @@ use crate::{
 /// `PIPELINE_WINDOW`, so that the chain of a recent vote survives the restart (V2).
 pub const RECENT_BLOCK_COUNT: u64 = 192;
 
+const MISSING_BLOCK: VerifyError =
+    VerifyError::InvalidBlock("a committed block is missing from the log");
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LogRecord {
     /// A validated block. It follows its parent in the log, and may never commit.
@@ -114,6 +117,11 @@ impl Replay {
 
     pub fn state(&self) -> &CommittedState {
         &self.state
+    }
+
+    /// Whether [`Replay::push_record`] returns `error` for a valid record that follows absent ones.
+    pub fn is_missing_record(error: &VerifyError) -> bool {
+        *error == MISSING_BLOCK || matches!(error, VerifyError::UnknownEpoch(_))
     }
 
     /// Returns the commit that `record` completes, if any. Verifies that commit's certificate and
@@ -237,8 +245,7 @@ impl Replay {
         let mut path = Vec::new();
         for height in (tip.height.0 + 1..=height.0).rev() {
             let block = self.uncommitted_blocks.get(&(Height(height), digest));
-            let block = block
-                .ok_or(VerifyError::InvalidBlock("a committed block is missing from the log"))?;
+            let block = block.ok_or(MISSING_BLOCK)?;
             digest = block.block.header.parent;
             path.push(block);
         }

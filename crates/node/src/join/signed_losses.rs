@@ -64,14 +64,19 @@ fn read_accepted_loss(
     Ok(loss)
 }
 
-/// Each range of the valid losses that are installed beside `cluster_file`, with the state after it.
+/// Each range of the valid losses that are installed beside `cluster_file` or saved in one of
+/// `data_directories`, with the state after it.
 pub fn read_resume_states(
     cluster_file: &Path,
+    data_directories: &[PathBuf],
     epochs: &EpochChain,
 ) -> Vec<(LostRange, CommittedState)> {
     let (cluster_file, directory, state) = (cluster_file.into(), PathBuf::new(), Mutex::default());
     let losses = SignedLosses { cluster_file, directory, state };
     losses.load_installed_files(epochs);
+    for path in data_directories.iter().flat_map(|it| list_loss_files(&it.join("log"))) {
+        losses.load_file(path, epochs);
+    }
     let add_state = |range: &LostRange| {
         Some((range.clone(), losses.find_snapshot(range.resume, epochs)?.state().clone()))
     };

@@ -145,7 +145,7 @@ impl Arguments {
 
     fn load_losses(&self) -> anyhow::Result<nuvale_audit::ResumeStates> {
         let (cluster_file, epochs) = (self.cluster.get_cluster_file(), self.cluster.load_epochs()?);
-        Ok(nuvale_node::read_resume_states(&cluster_file, &epochs).into())
+        Ok(nuvale_node::read_resume_states(&cluster_file, &self.data_directories, &epochs).into())
     }
 
     async fn open_sources(

@@ -213,6 +213,8 @@ async fn intact_blocks_whose_certificates_are_lost_are_copied_and_outlast_the_su
     wait_for_status(&cluster, NodeId(0), |it| it.cause.is_none() && it.lost_entry_count == 2).await;
     let gaps = "lacks positions 1..2, 3..4, and its other entries below 20";
     cluster.invoke_as_auditor("audit --node 4 --timeout 2s").expect_error(3, gaps).await;
+    // An auditor who gets a backup has no other copy of the signed loss.
+    super::lost_history::remove_installed_loss(&cluster);
     for node_id in [0, 4].map(NodeId) {
         cluster.invoke_offline_audit(node_id).expect_error(3, gaps).await;
     }

@@ -34,7 +34,7 @@ async fn recover_without_signed_loss() -> TestCluster {
     cluster
 }
 
-fn remove_installed_loss(cluster: &TestCluster) {
+pub fn remove_installed_loss(cluster: &TestCluster) {
     let mut paths = fs::read_dir(cluster.resolve_path(".")).unwrap().map(|it| it.unwrap().path());
     fs::remove_file(paths.find(|it| it.extension().is_some_and(|it| it == "loss")).unwrap())
         .unwrap();
