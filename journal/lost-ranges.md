@@ -38,6 +38,16 @@ node could store the uncertified blocks, but could prove them to no client.
 - "A padded segment is archived like any other." The archiver looks for the header of each indexed block in an object, took the padded one for another
   backup's, and uploaded it 67 times in 6 s. It now skips the padded rows.
 - "The challenge can skip a node's own gaps." Nodes that hold different parts of a loss then give different digests. All skip the signed positions.
+- "Padding destroys nothing, because the damaged bytes are saved." A read fills an unreadable page with `ff`, and a download skips a whole 64 KiB
+  chunk, so neither gave the real bytes. A transient `EIO` on the only holder of restored blocks erased 63 entries in a test. Now no padding, and no repair of a
+  neighbor, writes an unreadable page with a lost block, and the raw object is saved before an upload replaces it. The cost: a permanently bad sector needs
+  an operator's copy of the file. Keeping the old inode by a hard link would avoid that, but the last segment is open for appends.
+- "A padded block stays padded until a peer sends it." An operator can put the file back. The node then served 36 entries that it reported as lost, which
+  is the only input of the wipe's comparison. A start, each check of a segment and a timer now read the record again.
+- "An audit meets a loss at its first block." A loss has all blocks of a damaged object, and a survivor keeps the intact ones, so its log was called invalid. The
+  audit now skips on the replay's error for an absent record, anywhere in the range, and on no other finding.
+- "Both sides of a gap are certified, so they are one ledger." A fork before the gap passed as valid entries. The audit now compares the signed `before`.
+- "A gap without entries changes nothing." It may have the anchor of earlier entries, whose cutoffs are now reported as unchecked.
 
 ## Check
 
