@@ -168,6 +168,37 @@ async fn the_history_after_a_loss_is_copied_if_the_last_lost_block_is_readable()
     for node_id in [4, 5].map(NodeId) {
         wait_for_status(&cluster, node_id, |status| status.lost_entry_count == 1).await;
     }
+    // The two losses overlap, and only the smaller one is a gap.
+    let gap = "lacks positions 0..1, and";
+    cluster.invoke_as_auditor("audit --node 4 --timeout 5s").expect_error(3, gap).await;
+    for node_id in [0, 4].map(NodeId) {
+        cluster.invoke_offline_audit(node_id).expect_error(3, gap).await;
+    }
+}
+
+#[tokio::test]
+async fn intact_blocks_that_are_signed_as_lost_are_copied_dated_and_audited() {
+    let payloads = ["first signed", "last signed"];
+    let mut cluster = start_with_entries(&["before", payloads[0], payloads[1]]).await;
+    let list_times = async |cluster: &TestCluster, node_id: u16| {
+        let list = format!("list --block-times --count 10 --timeout 60s --node {node_id}");
+        let lines = cluster.invoke_as_member(0, &list).read_json().await;
+        Vec::from_iter(lines.iter().filter_map(|line| line.get("block_time").cloned()))
+    };
+    let expected_times = list_times(&cluster, 0).await;
+    assert_eq!(expected_times.len(), 10);
+    recover_with_damage(&mut cluster, |data_directory| {
+        let [first, last] = find_block_ranges(data_directory, payloads);
+        Damage { temporary: first.start..last.end, ..Damage::default() }
+    })
+    .await;
+    for node_id in [0, 4].map(NodeId) {
+        let has_all = |it: &NodeStatus| it.history_gaps.as_ref().is_some_and(Vec::is_empty);
+        wait_for_status(&cluster, node_id, has_all).await;
+        assert_eq!(list_times(&cluster, node_id.0).await, expected_times);
+        cluster.invoke_offline_audit(node_id).run().await.expect_exit_code(0);
+    }
+    cluster.invoke_as_auditor("audit --node 4").run().await.expect_exit_code(0);
 }
 
 /// Appends an entry, and closes the time up to its receipt's.
