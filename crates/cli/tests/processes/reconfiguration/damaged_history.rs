@@ -279,3 +279,39 @@ async fn a_survivor_verifies_its_copy_after_the_loss_of_its_damaged_block_is_acc
         cluster.start_and_wait().await;
     }
 }
+
+fn lacks_only_one_entry(status: &NodeStatus) -> bool {
+    status.cause.is_none() && status.lost_entry_count == 1
+}
+
+/// Survivor 0 is stopped, and has padding for position 1. Like a backup, it has no index.
+async fn remove_index_of_padded_log() -> TestCluster {
+    let mut cluster = start_with_entries(&["before", DAMAGED_PAYLOAD, "after"]).await;
+    recover_with_damage(&mut cluster, select_blocks).await;
+    wait_for_lost_entry_count(&cluster).await;
+    wait_for_status(&cluster, NodeId(0), lacks_only_one_entry).await;
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+    fs::remove_dir_all(cluster.resolve_path("nodes/0/data/index")).unwrap();
+    cluster
+}
+
+/// The replay of the log ends at its padding.
+#[tokio::test]
+async fn known_issue_a_backup_with_padding_gives_a_recovery_report() {
+    let cluster = remove_index_of_padded_log().await;
+    fs::remove_file(cluster.resolve_path("0.report")).unwrap();
+    let outcome = cluster.invoke_as_operator(&format_export(NodeId(0))).run().await;
+    nuvale_test_support::expect_failure(outcome.exit_code == Some(0));
+}
+
+#[tokio::test]
+async fn a_survivor_with_padding_gets_the_later_entries_again_after_the_loss_of_its_index() {
+    let mut cluster = remove_index_of_padded_log().await;
+    cluster.start_node(NodeId(0)).unwrap();
+    wait_for_status(&cluster, NodeId(0), lacks_only_one_entry).await;
+    for (position, payload) in [(0, "before"), (2, "after")] {
+        let read = format!("read --from {position} --count 1 --node 0 --timeout 60s");
+        let leaves = cluster.invoke_as_auditor(&read).read_json().await;
+        assert_eq!(decode_payload(&leaves[0]), payload.as_bytes());
+    }
+}
