@@ -1,27 +1,11 @@
 """Most nodes restart with clocks that are behind, while a configuration change is pending."""
 
-import subprocess
-from contextlib import contextmanager
 from datetime import datetime, timezone
 
-import pytest
-
 from clock_support import restart_nodes, shift_clocks
-from support import BINARY, TIMEOUT_S, LocalCluster, run_command
-
-pytestmark = pytest.mark.xfail(reason="a known issue")
+from support import BINARY, LocalCluster, run_command
 
 TIMEOUT_EXIT_CODE = 3
-
-
-@contextmanager
-def create_cluster_or_skip(directory):
-    """Skips the test after any error in the context, including the cluster's teardown."""
-    try:
-        with LocalCluster(directory) as cluster:
-            yield cluster
-    except Exception as error:
-        pytest.skip(f"the setup failed: {error!r}")
 
 
 def run_member_command(cluster, *arguments, **options):
@@ -53,7 +37,7 @@ def prepare_submit_command(cluster, max_streams):
 
 
 def test_change_after_interrupted_change_keeps_range_complete(tmp_path):
-    with create_cluster_or_skip(tmp_path / "ledger") as cluster:
+    with LocalCluster(tmp_path / "ledger") as cluster:
         cluster.start_all_nodes()
         append_entry(cluster)
         until = datetime.now(timezone.utc).isoformat()
@@ -71,8 +55,7 @@ def test_change_after_interrupted_change_keeps_range_complete(tmp_path):
                 cluster.wait_for_metric(node_id, ("nuvale_epoch",), 1)
             append_entry(cluster)
             assert count_entries(cluster, until) == initial_count
-            # The exit code is unchecked, because a correct `submit` refuses this change.
-            subprocess.run(prepare_submit_command(cluster, 2001), timeout=TIMEOUT_S)
+            run_command(*prepare_submit_command(cluster, 2001))
             append_entry(cluster)
         restart_nodes(cluster)
         final_count = count_entries(cluster, until)
