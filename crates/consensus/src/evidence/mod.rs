@@ -423,14 +423,18 @@ impl Witness {
         self.received_pages.retain(|_, queue| !queue.is_empty());
         let mut statements = self.inbox.take_statements(context);
         // The store then verifies only the highest of these, and reads no header for any.
-        for SharedRecord { record, .. } in pages.values().flat_map(|page| &page.records) {
-            if self.inbox.is_recently_committed(record) {
-                let record = record.clone();
-                statements.push(ReceivedStatement {
-                    record,
-                    is_committed: true,
-                    is_verified: false,
-                });
+        let mut committed_records = BTreeSet::new();
+        for (peer, page) in &pages {
+            for (index, SharedRecord { record, .. }) in page.records.iter().enumerate() {
+                if self.inbox.is_recently_committed(record) {
+                    let record = record.clone();
+                    statements.push(ReceivedStatement {
+                        record,
+                        is_committed: true,
+                        is_verified: false,
+                    });
+                    committed_records.insert((*peer, index));
+                }
             }
         }
         self.events.push_back(WitnessEvent::StoreStatements(StoreRequest {
@@ -439,6 +443,7 @@ impl Witness {
             logged_height: context.logged_height,
             statements,
             pages,
+            committed_records,
             ready_peers,
             round_peer_count,
             shared_end: self.sharing.end,

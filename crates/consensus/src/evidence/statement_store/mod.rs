@@ -11,7 +11,7 @@ mod pages;
 pub(super) mod quota;
 mod search;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -39,6 +39,8 @@ pub struct StoreRequest {
     pub(super) logged_height: Height,
     pub(super) statements: Vec<ReceivedStatement>,
     pub(super) pages: BTreeMap<NodeId, StatementPage>,
+    /// The sender and index of each record of `pages` that `statements` has as a committed one.
+    pub(super) committed_records: BTreeSet<(NodeId, usize)>,
     /// The peers that may be sent a page, each with its cursor if that is known.
     pub(super) ready_peers: Vec<(NodeId, Option<ShareCursor>)>,
     /// How many of them get a page although they lack only committed statements.
@@ -123,6 +125,7 @@ pub fn handle_store_request(
         logged_height,
         statements,
         pages,
+        committed_records,
         ready_peers,
         shared_end,
         round_peer_count,
@@ -146,7 +149,7 @@ pub fn handle_store_request(
     store.response.is_store_reset = store.response.shared_end != shared_end;
     store.insert_statements(statements);
     for (peer, page) in pages {
-        store.accept_page(peer, page);
+        store.accept_page(peer, page, |index| committed_records.contains(&(peer, index)));
     }
     store.run_pending_searches();
     store.link_newly_committed_headers();

@@ -42,16 +42,21 @@ impl StatementStore<'_> {
 
     /// Stores every record that it can, because a faulty peer sends none again. The cursor in the answer
     /// stops at a gap, and before a record that the node may be able to store once it has caught up.
-    pub(super) fn accept_page(&mut self, peer: NodeId, page: StatementPage) {
+    pub(super) fn accept_page(
+        &mut self,
+        peer: NodeId,
+        page: StatementPage,
+        is_handled: impl Fn(usize) -> bool,
+    ) {
         let key = Key::new(Table::PeerCursors, &[peer.0.into()]);
         let stored = self.tables.get_value(&key).unwrap_or(ShareCursor::START);
         let is_behind = self.progress.is_behind(page.sender_progress);
         let mut is_contiguous = [stored, ShareCursor::START].contains(&page.start);
         let mut cursor = if is_contiguous { page.start } else { stored };
-        for shared in page.records {
+        for (index, shared) in page.records.into_iter().enumerate() {
             let next_cursor = shared.cursor;
-            is_contiguous &=
-                !self.is_ahead(&shared) && (self.insert_shared(shared).is_ok() || !is_behind);
+            is_contiguous &= is_handled(index)
+                || !self.is_ahead(&shared) && (self.insert_shared(shared).is_ok() || !is_behind);
             if is_contiguous {
                 cursor = next_cursor;
             }
@@ -70,7 +75,10 @@ impl StatementStore<'_> {
 
     fn insert_shared(&mut self, shared: SharedRecord) -> Result<(), QuotaExceeded> {
         let StatementRecord { epoch, signed, .. } = shared.record;
-        if shared.is_committed && self.is_superseded(epoch, &signed) {
+        // A higher vote does not supersede it on the sender's claim, whose log may be a fork of this one.
+        if shared.record.headers.is_empty()
+            && self.find_statement(&get_statement_key(epoch, &signed)).is_some()
+        {
             return Ok(());
         }
         if !self.is_committed(&shared.record) {

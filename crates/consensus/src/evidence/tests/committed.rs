@@ -238,3 +238,38 @@ fn own_statements_survive_a_restart_and_are_not_shared() {
     assert_eq!(node.list_newest(), statements);
     assert_eq!(node.witness.sharing.end, ShareCursor::START);
 }
+
+/// Beyond the fault bounds, or under the `enclave-only` rule, each node has committed one of the two votes.
+#[test]
+fn votes_that_are_committed_in_two_forked_logs_become_evidence() {
+    for (peer_height, unreadable_heights) in [(2000, 0..0), (1990, 0..0), (20, 0..0), (20, 1..100)]
+    {
+        let [mut node, mut peer] = [2000, 10].map(Node::new);
+        let branch = build_chain(peer.epochs.current(), Some(&peer.ledger.0[9]), 1990, 1);
+        peer.ledger.0.extend(branch);
+        for (host, height) in [(&mut node, 2000), (&mut peer, peer_height)] {
+            host.receive_vote(host.get_committed_id(height));
+            assert_eq!(host.store_statements(), []);
+        }
+        node.ledger.1 = unreadable_heights;
+        peer.share_with(&mut node);
+        node.ledger.1 = 0..0;
+        node.now += Duration::from_secs(5);
+        assert_eq!(node.store_statements(), CONFLICTING_VOTES, "{peer_height}");
+        node.verify_last_evidence();
+    }
+}
+
+#[test]
+fn a_shared_vote_for_a_block_that_the_store_cannot_read_yet_takes_no_space() {
+    let [mut node, mut peer] = [0, 5].map(Node::new);
+    peer.ledger.0.iter().for_each(|block| node.commit_block(block));
+    node.ledger.1 = 1..6;
+    for (host, height) in [(&mut node, 5), (&mut peer, 4)] {
+        host.receive_vote(host.get_committed_id(height));
+        host.store_statements();
+    }
+    let shared_end = node.witness.sharing.end;
+    peer.share_with(&mut node);
+    assert_eq!(node.witness.sharing.end, shared_end);
+}
