@@ -97,6 +97,9 @@ pub(super) enum Table {
     ViewHeights = 16,
     /// Signer, kind: the epoch and the highest statement that this node's enclave has released (R2).
     OwnStatements = 17,
+    /// Nothing: the length of the prefix of `SharedRecords` that was compared only within 1,024 heights,
+    /// as releases up to 0.7.0 did. Without the row, that is the whole list.
+    UncomparedRecords = 18,
 }
 
 /// Numbers are big-endian, so that keys sort as their parts do.

@@ -153,6 +153,7 @@ pub fn handle_store_request(
     }
     store.run_pending_searches();
     store.link_newly_committed_headers();
+    store.compare_migrated_records();
     store.run_deferred_comparisons();
     store.send_pages(&ready_peers, round_peer_count);
     store.response
@@ -176,8 +177,9 @@ fn build_empty_response(tables: &Tables) -> StoreResponse {
         shared_end: pages::find_shared_end(tables),
         is_store_reset: false,
         search_delay: (search::has_pending_searches(tables)
-            || deferred::has_deferred_comparisons(tables))
-        .then_some(Duration::ZERO),
+            || deferred::has_deferred_comparisons(tables)
+            || pages::count_uncompared_records(tables) > 0)
+            .then_some(Duration::ZERO),
     }
 }
 

@@ -3,6 +3,8 @@
 //!
 //! A node also shares what peers shared with it, because a faulty peer may have told no other node.
 
+use std::time::Duration;
+
 use nuvale_types::NodeId;
 
 use super::map::{Key, Table, Tables};
@@ -22,6 +24,11 @@ pub(super) fn find_shared_end(tables: &Tables) -> ShareCursor {
     last.map_or(ShareCursor::START, |(_, (cursor, _))| cursor)
 }
 
+pub(super) fn count_uncompared_records(tables: &Tables) -> u64 {
+    let count = tables.get_value(&Key::new(Table::UncomparedRecords, &[]));
+    count.unwrap_or_else(|| find_shared_end(tables).record_count)
+}
+
 /// The value of `Table::SharedRecords`.
 type ListEntry = (ShareCursor, StatementRecord);
 
@@ -38,6 +45,23 @@ impl StatementStore<'_> {
 
     pub(super) fn remove_shared_record(&mut self, record_count: u64) {
         self.tables.remove_value(&get_shared_key(record_count));
+    }
+
+    /// Compares one page of the statements that an earlier release has stored, now at any distance.
+    pub(super) fn compare_migrated_records(&mut self) {
+        let end = count_uncompared_records(&self.tables);
+        if end == 0 {
+            return;
+        }
+        let start = end.saturating_sub(MAX_PAGE_WEIGHT as u64);
+        let keys = get_shared_key(start).get_end()..get_shared_key(end).get_end();
+        for (_, (_, record)) in Vec::from_iter(self.tables.iter_range::<ListEntry>(keys)) {
+            self.defer_comparison(record.epoch, record.signed);
+        }
+        self.tables.insert_value(&Key::new(Table::UncomparedRecords, &[]), &start);
+        if start > 0 {
+            self.response.search_delay = Some(Duration::ZERO);
+        }
     }
 
     /// Stores every record that it can, because a faulty peer sends none again. The cursor in the answer

@@ -273,3 +273,22 @@ fn a_shared_vote_for_a_block_that_the_store_cannot_read_yet_takes_no_space() {
     peer.share_with(&mut node);
     assert_eq!(node.witness.sharing.end, shared_end);
 }
+
+#[test]
+fn a_distant_pair_that_release_0_7_0_has_stored_becomes_evidence() {
+    let mut node = Node::new(2000);
+    (0..1500).for_each(|height| node.receive_vote(invent_block(9, 10_000 + height)));
+    node.receive_vote(invent_block(1, 10));
+    (0..1500).for_each(|height| node.receive_vote(invent_block(9, 20_000 + height)));
+    node.store_statements();
+    // That release had the tables up to 13, and kept a committed vote in table 0 alone.
+    node.store.retain(|key, _| key[0] <= 13);
+    let block = node.get_committed_id(2000);
+    let (kind, signed) = (StatementKind::Vote, node.sign_statement(Statement::Vote(block)));
+    let numbers = [0, SIGNER_ID.0.into(), kind as u64, VIEW.0, 2000].map(u64::to_be_bytes);
+    let key = [&[0], numbers.as_flattened(), &block.digest.0].concat();
+    node.store.insert(key, nuvale_types::encoding::encode(&(signed, true)));
+    node.restart();
+    assert_eq!(node.store_statements(), CONFLICTING_VOTES);
+    node.verify_last_evidence();
+}
