@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use nuvale_api::proto;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{Epoch, Evidence, EvidenceVerifier, Header, Height, VerifiedEvidence};
@@ -45,6 +46,14 @@ impl Client {
     /// faulty node may hide what it holds. Omitted headers are read and verified, and not kept: use
     /// [`Client::read_evidence_lines`] for a proof that verifies offline.
     pub async fn get_evidence(&self) -> Result<Vec<VerifiedEvidence>, Error> {
+        self.stream_evidence().await?.try_collect().await
+    }
+
+    /// Like [`Client::get_evidence`], with the proofs that omit no header first. Unreadable headers
+    /// fail only their own item, so a signer cannot withhold other proofs by its choice of a pair.
+    pub async fn stream_evidence(
+        &self,
+    ) -> Result<impl Stream<Item = Result<VerifiedEvidence, Error>>, Error> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         let lists = self.ask_quorum(Node::get_evidence, |_| false).await?;
         let max_faulty = self.count_possible_liars(lists.len());
@@ -57,19 +66,24 @@ impl Client {
                 }
             }
         }
-        let mut evidence = Vec::new();
+        let (mut complete, mut distant_groups) = (Vec::new(), Vec::new());
         for group in groups.into_values() {
             let candidates: Vec<_> = group.into_iter().map(|(_, verifier)| verifier).collect();
-            let previous_count = evidence.len();
-            evidence.extend(candidates.iter().flat_map(|it| it.clone().finish_verification()));
-            if evidence.len() == previous_count {
-                let is_attested = candidates.len() > max_faulty;
-                evidence.extend(self.link_shortest_evidence(candidates, is_attested).await?);
+            let previous_count = complete.len();
+            complete.extend(candidates.iter().flat_map(|it| it.clone().finish_verification()));
+            if complete.len() == previous_count {
+                distant_groups.push(candidates);
             }
         }
-        evidence.sort_by_cached_key(|proof| (proof.node_id, encode(&**proof)));
-        evidence.dedup();
-        Ok(evidence)
+        complete.sort_by_cached_key(|proof| (proof.node_id, encode(&**proof)));
+        complete.dedup();
+        let link_group = move |candidates: Vec<_>| async move {
+            let is_attested = candidates.len() > max_faulty;
+            self.link_shortest_evidence(candidates, is_attested).await.transpose()
+        };
+        Ok(stream::iter(complete)
+            .map(Ok)
+            .chain(stream::iter(distant_groups).filter_map(link_group)))
     }
 
     /// Takes a result of [`Client::get_evidence`].

@@ -5,6 +5,7 @@ mod equivocation;
 mod evidence;
 pub mod late_vote;
 mod leader_change;
+mod listed_pairs;
 mod pinned_view;
 pub mod recorded_load;
 mod slow_leaders;
