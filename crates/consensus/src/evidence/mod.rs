@@ -146,6 +146,10 @@ impl Witness {
         self.highest_logged.max((self.progress.epoch, self.progress.committed_height)).1
     }
 
+    fn is_idle(&self, now: Timestamp) -> bool {
+        now >= self.last_commit_at + ROUND_INTERVAL
+    }
+
     fn count_queued_pages(&self, peer: NodeId) -> usize {
         self.received_pages.get(&peer).map_or(0, VecDeque::len)
     }
@@ -377,7 +381,7 @@ impl Witness {
         let context = Context { now, progress, logged_height, is_behind, is_shutting_down };
         let ready_peers = self.sharing.list_ready_peers(now, own_id);
         let iter_cursors = || ready_peers.iter().map(|(_, cursor)| *cursor);
-        let is_idle = now >= self.last_commit_at + ROUND_INTERVAL;
+        let is_idle = self.is_idle(now);
         let is_round_due =
             is_shutting_down || is_idle || now >= self.last_round_at + ROUND_INTERVAL;
         let has_round_work = iter_cursors().any(|cursor| cursor != Some(self.sharing.end))
@@ -441,6 +445,7 @@ impl Witness {
             epochs: epochs.clone(),
             progress: context.progress,
             logged_height: context.logged_height,
+            is_idle: self.is_idle(context.now),
             statements,
             pages,
             committed_records,

@@ -38,7 +38,7 @@ pub struct SharedRecord {
     /// The prefix that ends with this record.
     pub cursor: ShareCursor,
     pub record: StatementRecord,
-    /// The sender's claim. It only delays the record, until the recipient has committed that height.
+    /// The sender's claim. It only delays the record, until the recipient has reached that height.
     pub is_committed: bool,
 }
 

@@ -751,6 +751,7 @@ fn late_headers_neither_lengthen_a_request_nor_lose_a_comparison() {
         let request = StoreRequest {
             own_statements: Vec::new(),
             round_peer_count: 0,
+            is_idle: false,
             committed_records: BTreeSet::new(),
             epochs: node.epochs.clone(),
             progress,

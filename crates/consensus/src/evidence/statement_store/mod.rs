@@ -37,6 +37,8 @@ pub struct StoreRequest {
     pub(super) progress: Progress,
     /// Of the highest block in the log, committed or not.
     pub(super) logged_height: Height,
+    /// Whether commits have paused.
+    pub(super) is_idle: bool,
     pub(super) statements: Vec<ReceivedStatement>,
     pub(super) pages: BTreeMap<NodeId, StatementPage>,
     /// The sender and index of each record of `pages` that `statements` has as a committed one.
@@ -77,6 +79,7 @@ struct StatementStore<'request> {
     epochs: &'request EpochChain,
     progress: Progress,
     logged_height: Height,
+    is_idle: bool,
     /// What this request has read from `ledger`.
     committed_headers: BTreeMap<(Epoch, Height), Option<Header>>,
     /// What each signer's comparisons have cost.
@@ -123,6 +126,7 @@ pub fn handle_store_request(
         epochs,
         progress,
         logged_height,
+        is_idle,
         statements,
         pages,
         committed_records,
@@ -142,6 +146,7 @@ pub fn handle_store_request(
         epochs: &epochs,
         progress,
         logged_height,
+        is_idle,
         committed_headers: BTreeMap::new(),
         step_counts: BTreeMap::new(),
         remaining_step_count: 0,

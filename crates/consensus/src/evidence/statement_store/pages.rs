@@ -91,10 +91,13 @@ impl StatementStore<'_> {
         self.response.messages.push((peer, Message::HaveStatements(cursor)));
     }
 
-    /// A node that took a committed statement before its own commit would keep it forever.
+    /// A node that took a committed statement before its own commit would keep it forever. It does so
+    /// once commits pause, because the last empty blocks of its log may have committed only at other nodes.
     fn is_ahead(&self, SharedRecord { record, is_committed, .. }: &SharedRecord) -> bool {
         let height = find_deciding_height(&record.signed.statement).filter(|_| *is_committed);
-        (record.epoch, height) > (self.progress.epoch, Some(self.progress.committed_height))
+        let max_height =
+            if self.is_idle { self.logged_height } else { self.progress.committed_height };
+        (record.epoch, height) > (self.progress.epoch, Some(max_height))
     }
 
     fn insert_shared(&mut self, shared: SharedRecord) -> Result<(), QuotaExceeded> {

@@ -292,3 +292,17 @@ fn a_distant_pair_that_release_0_7_0_has_stored_becomes_evidence() {
     assert_eq!(node.store_statements(), CONFLICTING_VOTES);
     node.verify_last_evidence();
 }
+
+/// Faulty voters can let only some nodes commit the last empty block of an idle ledger.
+#[test]
+fn the_exchange_ends_although_a_peer_never_commits_its_last_logged_block() {
+    let [mut node, mut peer] = [5, 4].map(Node::new);
+    let committee = peer.epochs.current().clone();
+    peer.witness.observe_logged_block(peer.now, &node.ledger.0[4], &committee);
+    node.receive_vote(node.get_committed_id(5));
+    node.store_statements();
+    node.share_with(&mut peer);
+    node.exchange_messages(&mut peer);
+    assert_eq!(peer.list_newest(), [Statement::Vote(node.get_committed_id(5))]);
+    assert!(!node.run_interval(Duration::from_secs(2)));
+}
