@@ -165,3 +165,20 @@ The thread's write calls were 1.5 to 1.6 per second before, and 1.4 to 1.5 after
 
 The stronger checker first reported two losses that were its own. A host that turns Byzantine stores nothing, and a rekeyed host inherits its disk. And hosts commit
 different numbers of empty blocks at the end of an epoch, so the highest committed vote differs between them.
+
+## Four gaps of that design
+
+| Gap | Fix | Rejected |
+|---|---|---|
+| A node skipped a peer's committed vote if it had a higher one of that signer and view. After a fork, each side has committed its own vote, and only the holder of the higher one has the linking headers | The skip is deleted. A node skips only a statement that it has, or whose block it has just committed | Skipping while the header is unreadable, which loses the pair in an archive's outage |
+| Releases up to 0.7.0 stored distant pairs without evidence, and nothing compared them again | The old shared list is compared once, 1,024 records per request | Scanning all statements, whose samples grew with the blocks |
+| Faulty voters let all nodes but the leader commit the last empty block. The leader never acknowledged its votes, so the cluster never became idle: 1 of 600 seeds with long faults | Once commits pause, a node takes the votes up to its highest logged block | Taking them always, which keeps a vote forever whenever a page overtakes a commit |
+| One pair with unreadable headers made `evidence` fail without any proof. A signer can choose a pair that spans a loss | Complete proofs are printed first, and the failure follows | Omitting the pair silently |
+
+Each `statements` thread of 31 local nodes, one run per release on a busy machine:
+
+| | 0.7.0, release build | This design, debug build |
+|---|---|---|
+| 50 entries/s | 10.7 KB/s, 1.8 writes/s, 2.7 ms of CPU per second | 19.1 KB/s, 1.7 writes/s, 2.9 ms |
+| The first 8 s without load | 0.6 KB/s | 2.8 KB/s |
+| The next 32 s | Nothing | Nothing |
