@@ -332,6 +332,10 @@ impl Witness {
         for (epoch, signed) in response.verified_statements {
             self.newest.record_verified(epoch, signed);
         }
+        // As verified ones, they would replace all that peers show of the current epoch.
+        for (epoch, signed) in response.later_own_statements {
+            self.newest.record_claimed(epoch, signed, (View(0), Height(0)));
+        }
         let mut found = response.evidence;
         found.sort_by_key(|evidence| evidence.has_omitted_headers());
         found.into_iter().for_each(|evidence| self.keep_evidence(evidence));

@@ -57,6 +57,8 @@ pub struct StoreRequest {
 pub struct StoreResponse {
     pub(super) evidence: Vec<VerifiedEvidence>,
     pub(super) verified_statements: Vec<(Epoch, SignedStatement)>,
+    /// R2: this node's own statements of an epoch that its log has not reached.
+    pub(super) later_own_statements: Vec<(Epoch, SignedStatement)>,
     pub(super) messages: Vec<(NodeId, Message)>,
     pub(super) shared_end: ShareCursor,
     /// Whether the store has lost its content since the previous response.
@@ -101,9 +103,10 @@ pub fn load_statement_store(store: &mut dyn OrderedMap, epochs: &EpochChain) -> 
             response.evidence.extend(verifier.and_then(|it| it.finish_stored()));
         }
     }
-    // These may be of an epoch that an old log has not reached.
     let own_statements = tables.iter_range(Key::new(Table::OwnStatements, &[]).get_range());
-    response.verified_statements.extend(own_statements.map(|(_, it): (_, (Epoch, _))| it));
+    (response.verified_statements, response.later_own_statements) = own_statements
+        .map(|(_, it): (_, (Epoch, SignedStatement))| it)
+        .partition(|(epoch, _)| *epoch <= committee.epoch());
     for node in &committee.configuration().nodes {
         for kind in StatementKind::ALL {
             let keys =
@@ -178,6 +181,7 @@ fn build_empty_response(tables: &Tables) -> StoreResponse {
     StoreResponse {
         evidence: Vec::new(),
         verified_statements: Vec::new(),
+        later_own_statements: Vec::new(),
         messages: Vec::new(),
         shared_end: pages::find_shared_end(tables),
         is_store_reset: false,

@@ -306,3 +306,16 @@ fn the_exchange_ends_although_a_peer_never_commits_its_last_logged_block() {
     assert_eq!(peer.list_newest(), [Statement::Vote(node.get_committed_id(5))]);
     assert!(!node.run_interval(Duration::from_secs(2)));
 }
+
+/// The log has lost the end of epoch 0, and the store has not.
+#[test]
+fn an_own_statement_of_a_later_epoch_hides_none_of_the_current_one() {
+    let mut node = Node::new(5);
+    let signed = node.sign_statement(Statement::Vote(invent_block(1, 1)));
+    node.witness.record_own_statement(Epoch(1), signed);
+    node.store_statements();
+    node.restart();
+    let vote = node.sign_statement(Statement::Vote(node.get_committed_id(5)));
+    node.witness.record_verified(Epoch(0), vote);
+    assert_eq!(node.list_newest(), [vote.statement]);
+}
