@@ -18,7 +18,7 @@ use crate::proof_file::read_document_groups;
 /// Verify receipts, evidence and proofs offline
 #[derive(clap::Args)]
 #[command(after_help = "\
-Exits 1 if any line is invalid, if there is none, or if a gateway's list is incomplete.
+Exits 1 if any line is invalid, if an input has none, or if a gateway's list is incomplete.
 The verdict also names what valid lines do not prove: gaps, and leaves without a payload.
 After a proof of `nuvale cutoff`, it says for each receipt whether that is before the cutoff.
 
@@ -57,7 +57,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         cutoffs: CutoffTracker::default(),
     };
     for path in &arguments.files {
+        let earlier_count = verifier.tally.line_count;
         verifier.verify_file(path)?;
+        let is_empty = verifier.tally.line_count == earlier_count;
+        ensure!(!is_empty, "the input {path:?} contains no receipt, evidence or proof");
     }
     if verifier.cutoffs.is_cutoff_after_leaves() {
         print_progress(format_args!(

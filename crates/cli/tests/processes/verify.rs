@@ -155,6 +155,25 @@ async fn rejects_input_without_a_receipt() {
     fixture.build_verify("{}\n[\nnull".into()).expect_error(1, "3 of 3 lines are invalid").await;
 }
 
+/// A failed `nuvale cutoff > cutoff.json` leaves such a file.
+#[tokio::test]
+async fn names_an_input_without_a_document_beside_valid_ones() {
+    let fixture = Fixture::create();
+    let (directory, path) =
+        (fixture.directory.path(), fixture.directory.path().join("cutoff.json"));
+    for content in ["", "\u{FEFF} \r\n\n"] {
+        std::fs::write(&path, content).unwrap();
+        for arguments in ["verify cutoff.json -", "verify - cutoff.json"] {
+            let verify = Invocation::new(arguments)
+                .with_working_directory(directory)
+                .with_path("--cluster", directory)
+                .with_input(fixture.receipt.to_string());
+            let outcome = verify.expect_error(1, "\"cutoff.json\" contains no receipt").await;
+            assert_eq!(outcome.stdout, "");
+        }
+    }
+}
+
 #[tokio::test]
 async fn rejects_a_repeated_unknown_or_unverified_field() {
     let fixture = Fixture::create();
