@@ -93,8 +93,8 @@ def test_a_range_with_an_uncommitted_entry_is_refused(
         cluster.start_nodes(faulty_ids)
         position = append.result().position
     assert all((result.returncode, result.stdout) == (3, "") for result in results)
-    if is_quorum_reachable:
-        assert "the time range is still open" in cutoff.stderr
+    for result in results:
+        assert "the time range is still open" in result.stderr, result.args
     rows = read_lines(cluster, "export", *bounds)
     rows += read_lines(cluster, "export", bounds[1].replace("until", "since"))
     assert [row["position"] for row in rows] == [position]

@@ -99,7 +99,7 @@ impl Client {
                     match result.map(|answer| record_answer(node_id, answer)) {
                         Ok(node_ids) => agreeing_nodes = std::cmp::max_by_key(agreeing_nodes, node_ids, Vec::len),
                         Err(error @ Error::Fork(_)) => return Err(error),
-                        Err(error) => last_error = error,
+                        Err(error) => last_error = select_error(last_error, error),
                     }
                 }
                 Some(node_id) = failed_nodes.recv() => {
@@ -142,5 +142,18 @@ impl Client {
             (is_avoided, !responsive_nodes.contains(id), *id < first_id)
         });
         node_ids
+    }
+}
+
+/// Returns `later`, unless that would replace a node's stated cause with a lack of responses.
+fn select_error(earlier: Error, later: Error) -> Error {
+    let (Error::Timeout { cause: earlier_cause, .. }, Error::Timeout { cause, .. }) =
+        (&earlier, &later)
+    else {
+        return later;
+    };
+    match (&**earlier_cause, &**cause) {
+        (NodeError::Unavailable(_), NodeError::Connection(_) | NodeError::Timeout) => earlier,
+        _ => later,
     }
 }

@@ -68,19 +68,31 @@ impl Client {
     /// client includes. It searches at least the largest ledger of a quorum, so that no node can omit
     /// the newest entries.
     pub(crate) async fn find_positions(&self, times: TimeRange) -> Result<Vec<Range<u64>>, Error> {
+        if times.has_ended() {
+            return self.find_complete_positions(times).await;
+        }
         let size = self.fetch_highest_certificate(u64::MAX).await?.checkpoint().size;
-        if !times.is_bounded() {
-            return Ok(Vec::from_iter(Some(0..size)));
+        match times.is_bounded() {
+            true => self.search_positions(times, Some(size)).await,
+            false => Ok(Vec::from_iter(Some(0..size))),
         }
-        if !times.has_ended() {
-            return self.search_positions(times, Some(size)).await;
-        }
+    }
+
+    /// The search is first, because only its error says that the range is open. Its result counts once a
+    /// quorum has confirmed that the answering nodes are of the newest epoch.
+    async fn find_complete_positions(&self, times: TimeRange) -> Result<Vec<Range<u64>>, Error> {
         tokio::time::sleep(times.get_remaining_duration()).await;
-        let ranges = self.search_positions(times, None).await?;
-        if let Some(range) = ranges.last().filter(|range| range.end > size) {
-            self.read(Position(0), 0, range.end).await?;
+        loop {
+            let epoch = self.cluster().get_committee().epoch();
+            let ranges = self.search_positions(times, None).await?;
+            let size = self.fetch_highest_certificate(u64::MAX).await?.checkpoint().size;
+            if self.cluster().get_committee().epoch() == epoch {
+                if let Some(range) = ranges.last().filter(|range| range.end > size) {
+                    self.read(Position(0), 0, range.end).await?;
+                }
+                return Ok(ranges);
+            }
         }
-        Ok(ranges)
     }
 
     /// Searches the first `size` leaves. Without a `size`, it waits until the range is complete.
