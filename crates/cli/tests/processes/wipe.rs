@@ -204,6 +204,30 @@ async fn a_removed_node_is_wiped_with_an_operators_key_and_no_other_client_key()
     assert!(!get_data_path(&cluster, node_id, FIRST_SEGMENT).exists());
 }
 
+/// The test holds the lock, so the command outlasts the first period of the client's link task.
+#[tokio::test]
+async fn a_wipe_with_an_outdated_epoch_file_prints_no_warning() {
+    let mut cluster = TestCluster::start(5).await;
+    // The two epoch proofs have two checkpoints, which a client would link.
+    for edits in ["--demote 3", "--promote 3"] {
+        cluster.append_lines(1, "before a change").await;
+        cluster.change_configuration(edits).await;
+    }
+    cluster.stop_nodes(&[NODE]).await.unwrap();
+    fs::remove_file(cluster.resolve_path("cluster.epochs.json")).unwrap();
+    let mut lock = LockedDirectory::try_lock(&get_data_path(&cluster, NODE, "")).unwrap();
+    let mut wipe = invoke_wipe(&cluster, NODE, "60s").spawn();
+    let mut lines = BufReader::new(wipe.stderr.take().unwrap()).lines();
+    while let Some(line) = lines.next_line().await.unwrap() {
+        assert!(!line.contains("WARN"), "{line}");
+        if line.contains("the other copies are intact") {
+            tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+            drop(lock.take().unwrap());
+        }
+    }
+    assert!(wipe.wait().await.unwrap().success());
+}
+
 #[tokio::test]
 async fn an_unreachable_node_loses_its_vote_although_no_copy_passes_the_check() {
     let mut cluster = start_with_unread_entry().await;

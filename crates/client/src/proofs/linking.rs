@@ -111,10 +111,15 @@ impl Client {
                     }
                 }
                 sleep_until(deadline).await;
-                let Some(state) = state.upgrade() else { return };
-                let checkpoints = state.checkpoints.lock();
-                if checkpoints.get_unlinked().is_empty() || checkpoints.check_fork().is_err() {
-                    state.is_linking.store(false, Ordering::Relaxed);
+                let Some(client) = state.upgrade().map(Client) else { return };
+                // Nodes refuse consistency proofs to a host key.
+                let has_host_key = client.has_host_key();
+                let checkpoints = client.0.checkpoints.lock();
+                if has_host_key
+                    || checkpoints.get_unlinked().is_empty()
+                    || checkpoints.check_fork().is_err()
+                {
+                    client.0.is_linking.store(false, Ordering::Relaxed);
                     return;
                 }
                 due = checkpoints.get_unlinked().to_vec();

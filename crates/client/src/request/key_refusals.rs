@@ -11,12 +11,17 @@ use crate::{Client, Error, NodeError};
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Client {
+    pub(crate) fn has_host_key(&self) -> bool {
+        let (committee, key) = (self.cluster().get_committee(), &self.0.public_key);
+        committee.is_key_listed(key) && committee.find_role(key).is_none()
+    }
+
     /// Whether a node of an earlier epoch may not know the key. Every node refuses most requests of a host key.
     pub(crate) fn may_key_be_new(&self) -> bool {
-        let epochs = self.cluster().get_epochs();
-        if epochs.current().is_key_listed(&self.0.public_key) && self.find_role().is_none() {
+        if self.has_host_key() {
             return false;
         }
+        let epochs = self.cluster().get_epochs();
         (0..=epochs.current().epoch().0)
             .flat_map(|epoch| epochs.get_committee(Epoch(epoch)))
             .any(|committee| !committee.is_key_listed(&self.0.public_key))
