@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use nuvale_api::{decode_hashes, proto};
+use nuvale_api::decode_hashes;
+use nuvale_api::proto::{self, leaf::Content};
 use nuvale_flow::get_queue_cost;
 use nuvale_flow::limits::CATCH_UP_WAIT;
 use nuvale_types::encoding::decode;
@@ -56,7 +57,7 @@ pub(super) enum LedgerEnd {
 /// [`LedgerEnd::Quorum`], a range includes every entry that was acknowledged before its first page.
 ///
 /// A bare hash does not show whose entry it is, so no proof tells a reader that it may not see the leaf.
-/// Of `max_faulty + 1` nodes one is honest, and sends every content that the reader may see (P3).
+/// Of `max_faulty + 1` nodes one is honest, and sends or marks every content that the reader may see (P3).
 #[derive(Clone, Copy)]
 pub(super) struct LeafQuery {
     pub min_size: u64,
@@ -66,6 +67,46 @@ pub(super) struct LeafQuery {
 impl LeafQuery {
     pub fn from_any_node(min_size: u64) -> Self {
         Self { min_size, end: LedgerEnd::AnyNode }
+    }
+
+    fn build_request(
+        &self,
+        node: &Node,
+        known: &TrustedCheckpoint,
+        PageRequest { start, max_count, .. }: PageRequest,
+    ) -> proto::ReadRequest {
+        let end = start.saturating_add(max_count).max(self.min_size);
+        proto::ReadRequest {
+            freshness: Some(node.build_freshness(known, self.min_size)),
+            from_position: start,
+            max_count,
+            use_known_size: known.certificate.is_some()
+                && max_count > 0
+                && end <= known.checkpoint.size,
+            awaits_validated_blocks: node.awaits_validated_blocks,
+            accepts_omitted_proof: known.can_link_later(),
+            omits_entries: false,
+        }
+    }
+
+    /// Returns the page of `node` for the positions of `held_leaves`. The node sends its entries only
+    /// if it marks one that `held_leaves` lack.
+    async fn reread_page(&self, mut node: Node, held_leaves: &[Leaf]) -> Result<Page, NodeError> {
+        let known = node.client.get_trusted_checkpoint();
+        let range = PageRequest::new(held_leaves[0].position.0, held_leaves.len() as u64);
+        let request =
+            proto::ReadRequest { omits_entries: true, ..self.build_request(&node, &known, range) };
+        let mut response = node.send_read(request).await?;
+        for (leaf, held) in response.leaves.iter_mut().zip(held_leaves) {
+            if let Some(Content::OmittedEntryHash(hash)) = &leaf.content {
+                let is_same_leaf = decode::<Digest>(hash)? == held.leaf_hash;
+                match held.entry.clone().filter(|_| is_same_leaf) {
+                    Some(entry) => leaf.content = Some(Content::Entry(entry.into())),
+                    None => return Box::pin(node.read_page(self, range)).await,
+                }
+            }
+        }
+        self.verify_page(&mut node, &known, range, (request, response)).await
     }
 }
 
@@ -90,18 +131,7 @@ impl Query for LeafQuery {
         known: &TrustedCheckpoint,
         request: PageRequest,
     ) -> Result<Self::Response, NodeError> {
-        let PageRequest { start, max_count, .. } = request;
-        let end = start.saturating_add(max_count).max(self.min_size);
-        let request = proto::ReadRequest {
-            freshness: Some(node.build_freshness(known, self.min_size)),
-            from_position: start,
-            max_count,
-            use_known_size: known.certificate.is_some()
-                && max_count > 0
-                && end <= known.checkpoint.size,
-            awaits_validated_blocks: node.awaits_validated_blocks,
-            accepts_omitted_proof: known.can_link_later(),
-        };
+        let request = self.build_request(node, known, request);
         Ok((request, node.send_read(request).await?))
     }
 
@@ -130,7 +160,7 @@ impl Query for LeafQuery {
     async fn check_completeness(
         &self,
         client: &Client,
-        request: PageRequest,
+        _: PageRequest,
         verified: VerifiedPage<Page>,
     ) -> Result<Page, Error> {
         let VerifiedPage { mut page, origin, is_long_poll, .. } = verified;
@@ -139,8 +169,8 @@ impl Query for LeafQuery {
         }
         if page.leaves.iter().any(Leaf::is_hash_only) {
             let query = &Self::from_any_node(page.certificate.checkpoint().size);
-            let request = PageRequest::new(request.start, page.leaves.len() as u64);
-            let read = |node: Node| node.read_page(query, request);
+            let held_leaves = &page.leaves.clone();
+            let read = |node| query.reread_page(node, held_leaves);
             client
                 .confirm_with_other_nodes(origin, read, |_, other| merge_pages(&mut page, other))
                 .await?;
@@ -242,7 +272,6 @@ fn decode_leaf(
     leaf: proto::Leaf,
     requires_content: bool,
 ) -> Result<Leaf, VerifyError> {
-    use proto::leaf::Content;
     let (leaf_hash, entry, configuration_record) = match leaf.content {
         Some(Content::LeafHash(hash)) if !requires_content => (decode(&hash)?, None, None),
         Some(Content::Entry(entry)) => {

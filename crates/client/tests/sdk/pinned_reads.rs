@@ -175,3 +175,32 @@ async fn a_list_needs_a_quorum_only_if_its_count_exceeds_the_stream() {
     let result = list_sequences(Duration::from_secs(2), 4).await;
     assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
 }
+
+#[tokio::test]
+async fn the_confirmation_of_bare_hashes_transfers_no_payload_again() {
+    let mock = start_with_shared_ledger().await;
+    let options = ClientOptions { pinned_node: Some(NodeId(0)), ..Default::default() };
+    let mut reader = mock.build_client_with(options).read_range(Position(0), u64::MAX, 0);
+    let mut own_positions = Vec::new();
+    while let Some(page) = reader.next_page().await.unwrap() {
+        let own_leaves = page.leaves.iter().filter(|leaf| leaf.entry.is_some());
+        own_positions.extend(own_leaves.map(|leaf| leaf.position.0));
+    }
+    assert_eq!(own_positions, OWN_POSITIONS);
+    assert_eq!(mock.count_served_payload_bytes(), OWN_POSITIONS.len() * "entry".len());
+}
+
+#[tokio::test]
+async fn a_shorter_confirming_page_keeps_the_entries_that_it_omits() {
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().commit_entries(STREAM, &["first".into(), "second".into()]);
+    mock.set_all_behaviors(&Behavior::ShortenPages);
+    mock.set_behavior(0, Behavior::HidePositions(vec![1]));
+    let options = ClientOptions { pinned_node: Some(NodeId(0)), ..Default::default() };
+    let mut reader = mock.build_client_with(options).read_range(Position(0), u64::MAX, 0);
+    for expected in ["first", "second"] {
+        let leaves = reader.next_page().await.unwrap().unwrap().leaves;
+        assert_eq!(leaves.len(), 1);
+        assert_eq!(leaves[0].entry.as_ref().unwrap().payload, expected);
+    }
+}

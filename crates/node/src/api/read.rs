@@ -99,9 +99,12 @@ async fn read_page<T: Send + 'static>(
     }
 }
 
-fn convert_leaf(leaf: Leaf) -> proto::Leaf {
+fn convert_leaf(leaf: Leaf, omits_entries: bool) -> proto::Leaf {
     let content = match leaf {
         Leaf::Hash(hash) => Content::LeafHash(encode_hashes(&[hash])),
+        Leaf::Entry(entry) if omits_entries => {
+            Content::OmittedEntryHash(encode_hashes(&[entry.compute_leaf_hash()]))
+        }
         Leaf::Entry(entry) => Content::Entry(entry.into()),
         Leaf::Configuration(record) => Content::ConfigurationRecord(encode(&record).into()),
     };
@@ -134,7 +137,7 @@ pub async fn read(call: Call, request: proto::ReadRequest) -> Result<proto::Read
             omits_consistency_proof: prefix.known_size != known_size,
             prefix: prefix.prove_prefix(reader)?,
             range_proof: prefix.prove_runs(reader, std::iter::once(run))?,
-            leaves: leaves.into_iter().map(convert_leaf).collect(),
+            leaves: leaves.into_iter().map(|it| convert_leaf(it, request.omits_entries)).collect(),
         })
     })
     .await

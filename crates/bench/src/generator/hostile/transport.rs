@@ -33,6 +33,7 @@ const LONGEST_READ: ReadRequest = ReadRequest {
     use_known_size: false,
     awaits_validated_blocks: false,
     accepts_omitted_proof: false,
+    omits_entries: false,
 };
 const LONG_POLL: ReadRequest = ReadRequest {
     freshness: Some(Freshness { known_size: 0, min_size: u64::MAX, wait_ms: u32::MAX }),

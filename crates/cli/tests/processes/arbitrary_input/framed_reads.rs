@@ -1,10 +1,12 @@
 //! The protocol for framed reads, spoken without the SDK.
 
 use futures::{SinkExt, StreamExt};
+use nuvale_api::encode_hashes;
 use nuvale_api::files::read_key_file;
 use nuvale_api::framing::{Answer, FRAMED_READ_PROTOCOL, MAX_PIPELINED_READS, MessageCodec, Query};
+use nuvale_api::proto::leaf::Content;
 use nuvale_api::proto::{FramedReadRequest, FramedReadResponse, Freshness, ReadRequest};
-use nuvale_types::MemberId;
+use nuvale_types::{Digest, MemberId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::codec::Framed;
 
@@ -68,4 +70,24 @@ async fn a_repeated_id_or_too_many_open_requests_close_the_connection() {
         assert!(frames.next().await.is_none_or(|frame| frame.is_err()));
     }
     assert_nodes_serve(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn a_page_without_entries_marks_only_those_that_the_caller_may_see() {
+    let cluster = TestCluster::start(4).await;
+    cluster.append_lines(0, "of member 0").await;
+    cluster.append_lines(1, "of member 1").await;
+    let lines = cluster.invoke_as_auditor("read --min-size 2").read_json().await;
+    let [own_hash, other_hash] = [0, 1].map(|index| {
+        let hash: Digest = serde_json::from_value(lines[index]["leaf_hash"].clone()).unwrap();
+        encode_hashes(&[hash])
+    });
+    let freshness = Some(Freshness { known_size: 0, min_size: 2, wait_ms: 10_000 });
+    let read = ReadRequest { freshness, max_count: 2, omits_entries: true, ..Default::default() };
+    let mut frames = open_connection(&cluster).await;
+    frames.send(FramedReadRequest { request_id: 1, query: Some(Query::Read(read)) }).await.unwrap();
+    let response = frames.next().await.unwrap().unwrap();
+    let Some(Answer::Read(page)) = response.answer else { panic!("{response:?}") };
+    let contents = Vec::from_iter(page.leaves.into_iter().map(|leaf| leaf.content.unwrap()));
+    assert_eq!(contents, [Content::OmittedEntryHash(own_hash), Content::LeafHash(other_hash)]);
 }

@@ -83,6 +83,8 @@ pub struct MockNode {
     submission_count: AtomicUsize,
     /// The leaves that reads by position have returned.
     leaf_count: AtomicUsize,
+    /// The payloads of those leaves.
+    payload_bytes: AtomicUsize,
     short_page_count: AtomicUsize,
     /// The `from_sequence` of each read by stream.
     queried_sequences: Mutex<Vec<u64>>,
@@ -122,6 +124,7 @@ impl MockCluster {
                 behavior,
                 submission_count,
                 leaf_count: 0.into(),
+                payload_bytes: 0.into(),
                 short_page_count: 0.into(),
                 queried_sequences: Mutex::default(),
                 append_call_count: 0.into(),
@@ -172,6 +175,10 @@ impl MockCluster {
 
     pub fn count_served_leaves(&self) -> usize {
         self.nodes.iter().map(|node| node.leaf_count.load(Ordering::Relaxed)).sum()
+    }
+
+    pub fn count_served_payload_bytes(&self) -> usize {
+        self.nodes.iter().map(|node| node.payload_bytes.load(Ordering::Relaxed)).sum()
     }
 
     pub fn count_short_pages(&self) -> usize {

@@ -155,7 +155,7 @@ impl Ledger for MockService {
             let prefix = &prefixes[known_size.max(min_size) as usize];
             return Ok(Response::new(prefix.read(request.into_inner())));
         }
-        let from_position = request.get_ref().from_position;
+        let ReadRequest { from_position, omits_entries, .. } = *request.get_ref();
         let mut response = self.get_ledger()?.lock().read(request.into_inner());
         self.0.leaf_count.fetch_add(response.leaves.len(), Ordering::Relaxed);
         if let Behavior::Corrupt = self.get_behavior()
@@ -174,6 +174,17 @@ impl Ledger for MockService {
                 let ledger = self.0.ledger.lock();
                 let hashes = ledger.tree.get_range_hashes(position..position + 1).unwrap();
                 leaf.content = Some(leaf::Content::LeafHash(encode_hashes(&hashes)));
+            }
+            match &leaf.content {
+                Some(leaf::Content::Entry(entry)) if omits_entries => {
+                    let entry = nuvale_types::Entry::try_from(entry.clone()).unwrap();
+                    let hash = encode_hashes(&[entry.compute_leaf_hash()]);
+                    leaf.content = Some(leaf::Content::OmittedEntryHash(hash));
+                }
+                Some(leaf::Content::Entry(entry)) => {
+                    self.0.payload_bytes.fetch_add(entry.payload.len(), Ordering::Relaxed);
+                }
+                _ => {}
             }
         }
         if let Behavior::OmitConsistencyProofs = self.get_behavior() {
