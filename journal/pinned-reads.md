@@ -22,5 +22,21 @@ read as an auditor with `--count`.
 `list --stream --count` first failed with one node too, although each of its receipts is proved: it asked a quorum for the stream's length. If that takes
 500 ms, it now requests the last entry of its range, which proves that the range exists. Requesting it at once would add a payload to every such list.
 
-The copies cost most on a slow link. A member read about 4 MB of its own payloads and one bare hash over 3 Mbit/s: 11 s pinned in 0.7.0, 109 s pinned now, and 89 s and 109 s
+**Confirmations without payloads.** The copies cost most on a slow link. A member read about 4 MB of its own payloads and one bare hash over 3 Mbit/s: 11 s pinned in 0.7.0, 109 s pinned with this rule, and 89 s and 109 s
 unpinned (one run each). `export` and `list` request no copy of a long page, and took 13 s and 15 s.
+
+One bare hash made each confirming node send the whole page. A page of 2 MiB takes 5.6 s at that rate, so two copies at once exceed the timeout of 10 s. The reader then discards them, and starts again with short pages.
+
+| Option | Result |
+|---|---|
+| Confirm only the positions from the first bare hash to the last | Not built. It saves nothing where members' entries alternate |
+| One request per run of bare hashes | Not built. A page can have 4,096 runs |
+| `omits_entries`: the node sends a marked hash for each entry that the caller may see | Chosen. The client puts its own entries in, and verifies the page as before. If it lacks a marked entry, it reads the whole page from that node |
+
+The rule is the same: an honest node marks every entry that it would have sent. A false mark costs one page from that node. Nodes of 0.7.0 ignore the field and send the page.
+
+With 4,000 own entries of 1,000 bytes and four bare hashes, on seven nodes behind one proxy of 3 Mbit/s, a read took 49.5 to 49.6 s before and 11.9 to 12.0 s after, pinned or not.
+Those are three concurrent runs of each. The payloads alone take 10.7 s. This ledger did not reproduce the 109 s.
+
+**An open time range.** A read by time first asked a quorum for the ledger's size. That times out while an entry is uncommitted, so a pinned read no longer named the open range.
+The search is now first. Dropping the quorum would trust `max_faulty + 1` nodes of an epoch that may have ended, so it follows, and a new epoch repeats the search.
