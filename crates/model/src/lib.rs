@@ -14,8 +14,14 @@
 //! [`time_ranges`] has the model of block times and complete ranges (B3, T2 to T4).
 //! [`cutoff_proofs`] has the model of the signatures on a cutoff and of their verifier (T5).
 //! [`wipes`] has the model of concurrent wipes (J5).
+//! [`close_signatures`] has the model of the clocks that can close a future time (T1).
+//! [`history_close_state`] has the model of the close state in a copied history (J4).
+//! [`format_activation`] has the model of the nodes that must support a format version (C11).
 
+pub mod close_signatures;
 pub mod cutoff_proofs;
+pub mod format_activation;
+pub mod history_close_state;
 mod leader_change;
 mod model;
 mod normal_case;
