@@ -56,13 +56,20 @@ pub(crate) fn open_stores(
     if let Some(&(last_part, _)) = snapshots.last()
         && matches!(deferred.last(), Some(None))
         && (stores.iter().zip(parts))
-            .filter(|(_, part)| !matches!(part, LogPart::Inserted { .. }))
+            .filter(|(_, part)| !part.is_inserted())
             .any(|(it, _)| has_overtaken(&it.recovery, &last_store.recovery.recovered))
     {
         tracing::warn!(?last_part, "the history is newer than the log's last part: removing that");
         drop((stores, last_store, deferred));
         remove_joined_part(data_directory, last_part)?;
         return open_stores(data_directory, lock, genesis, options, on_durable);
+    }
+    // A snapshot from before the first close lacks none, and release 0.7.0 may have voted from it.
+    if let Some((last_part, snapshot)) = snapshots.last()
+        && last_part.is_inserted()
+        && snapshot.state().close_state().has_close()
+    {
+        return Err(StorageError::UnusableJoinSnapshot(data_directory.join(LOG_DIRECTORY)));
     }
     let (mut history, mut writers) = (None, Vec::new());
     let (mut part, history_count) = (LogPart::First, stores.len());
@@ -194,12 +201,12 @@ impl HistoryWriter {
 
     /// Whether the target is from [`HistoryWriter::insert_part`], so that no quorum has attested it.
     pub fn is_target_inserted(&self) -> bool {
-        matches!(self.next_part, LogPart::Inserted { .. })
+        self.next_part.is_inserted()
     }
 
     /// The same for the snapshot that this part continues.
     pub fn is_part_inserted(&self) -> bool {
-        matches!(self.part, LogPart::Inserted { .. })
+        self.part.is_inserted()
     }
 
     /// After the part's last committed block.

@@ -69,6 +69,10 @@ impl LogPart {
         }
     }
 
+    pub fn is_inserted(self) -> bool {
+        matches!(self, Self::Inserted { .. })
+    }
+
     pub fn get_successor(self) -> Self {
         Self::Joined(self.get_join_number() + 1)
     }

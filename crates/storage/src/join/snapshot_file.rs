@@ -58,14 +58,20 @@ pub(super) fn load_join_snapshots(
     genesis: &Committee,
 ) -> Result<Vec<(LogPart, JoinSnapshot)>, StorageError> {
     let mut snapshots = Vec::new();
+    // J7: whether the previous part continues the snapshot of a loss, from which no node votes.
+    let mut follows_loss = false;
     for part in LogPart::list_joined(data_directory)? {
         let get_path = |name: &str| part.get_path(data_directory, name);
         let snapshot = match read_join_snapshot(data_directory, part, genesis)? {
-            Some(snapshot) => snapshot,
+            Some(snapshot) => {
+                follows_loss = part.is_inserted();
+                snapshot
+            }
             None if file::is_present(&get_path(&FileId::Segment(0).to_string()))?
                 || Manifest::read(data_directory, part)?.is_some() =>
             {
                 derive_join_snapshot(data_directory, part, snapshots.last(), genesis)?
+                    .filter(|_| part.is_inserted() || !follows_loss)
                     .ok_or_else(|| StorageError::UnusableJoinSnapshot(get_path(LOG_DIRECTORY)))?
             }
             None => continue,

@@ -1,8 +1,9 @@
 //! J6: the snapshots from which the history continues after lost blocks.
 
 use std::fs;
+use std::path::Path;
 
-use nuvale_execution::{CommittedState, JoinSnapshot};
+use nuvale_execution::{CloseState, CommittedState, JoinSnapshot};
 use nuvale_storage::{RecordKind, StorageError, install_join_snapshot};
 use nuvale_types::{Epoch, Height};
 use tempfile::tempdir;
@@ -107,19 +108,49 @@ fn an_unconfirmed_stream_head_gives_no_answer() {
     assert!(matches!(entries, Err(StorageError::MissingHistory)), "{entries:?}");
 }
 
+/// A node that has joined at height 212, and has copied the blocks after a loss up to height 214.
+fn join_with_part_after_loss(directory: &Path, close_state: CloseState) -> History {
+    let history = History::with_blocks(214);
+    install_join_snapshot(directory, &build_snapshot(&history, 212)).unwrap();
+    let state = build_snapshot(&history, 5).state().clone();
+    let (epoch, heads) = (state.committee().epoch(), state.streams().iter_heads().collect());
+    let (epochs, frontier) = (state.epochs(), state.frontier().clone());
+    let state =
+        CommittedState::from_parts(epochs, epoch, state.tip(), frontier, heads, close_state);
+    let resume = JoinSnapshot::from_state(state.unwrap());
+    let node = TestNode::open(directory, build_options());
+    node.storage.history[0].insert_part(directory, &resume).unwrap();
+    drop(node);
+    let mut node = TestNode::open(directory, build_options());
+    node.storage.history[1].append_commits(&history.commits[5..]).unwrap();
+    history
+}
+
 /// The last commit of the history can pass the joined snapshot. Its state lacks `closed_until` (T2).
 #[test]
 fn a_part_after_a_loss_never_replaces_the_joined_part() {
-    let (directory, history) = (tempdir().unwrap(), History::with_blocks(14));
-    install_join_snapshot(directory.path(), &build_snapshot(&history, 12)).unwrap();
-    let resume = JoinSnapshot::from_state(build_snapshot(&history, 5).state().clone());
+    let directory = tempdir().unwrap();
+    join_with_part_after_loss(directory.path(), CloseState::default());
     let node = TestNode::open(directory.path(), build_options());
-    node.storage.history[0].insert_part(directory.path(), &resume).unwrap();
-    drop(node);
-    let mut node = TestNode::open(directory.path(), build_options());
-    node.storage.history[1].append_commits(&history.commits[5..]).unwrap();
-    drop(node);
+    assert_eq!(node.storage.recovered.state.tip().height, Height(212));
+}
 
-    let node = TestNode::open(directory.path(), build_options());
-    assert_eq!(node.storage.recovered.state.tip().height, Height(12));
+/// Release 0.7.0, which had no close, could leave a part after a loss as the last one.
+#[test]
+fn a_part_after_a_close_and_a_loss_never_replaces_a_deleted_join_snapshot() {
+    for (has_close, has_joined_segment) in [(true, true), (true, false), (false, false)] {
+        let directory = tempdir().unwrap();
+        let close_state = CloseState { until_ms: has_close.into(), ..CloseState::default() };
+        let history = join_with_part_after_loss(directory.path(), close_state);
+        TestNode::open(directory.path(), build_options()).commit(&history.commits[212..]);
+        let segment_name = Some("log/joined-0000000000.segment").filter(|_| !has_joined_segment);
+        for name in ["join.snapshot", "log/join.snapshot"].into_iter().chain(segment_name) {
+            fs::remove_file(directory.path().join(name)).unwrap();
+        }
+        match nuvale_storage::open(directory.path(), build_genesis(), build_options(), drop) {
+            Ok(_) => assert!(!has_close, "has_joined_segment is {has_joined_segment}"),
+            Err(StorageError::UnusableJoinSnapshot(_)) if has_close => {}
+            Err(error) => panic!("{error}"),
+        }
+    }
 }
