@@ -248,6 +248,55 @@ fn nodes_close_a_ledger_of_format_version_1_once() -> Result<(), Violation> {
     Ok(())
 }
 
+/// Appends one entry per value of `earlier_errors_ms` without a close record, as release 0.7.0 did. Then restarts all
+/// nodes with `upgrade_error_ms`. Returns the highest earlier block time, and the block time of the next entry.
+fn upgrade_with_clock_errors(
+    earlier_errors_ms: &[i64],
+    upgrade_error_ms: i64,
+) -> Result<(u64, u64), Violation> {
+    let scenario = Scenario { format_version: FormatVersion::V1, ..Scenario::new(7, 0) };
+    let mut simulation = Simulation::new(scenario);
+    simulation.set_packet_filter(|_, _, packet| {
+        !matches!(packet.find_message(), Some(Message::CloseSignature { .. }))
+    });
+    simulation.wait_for_convergence()?;
+    let mut highest_ms = 0;
+    for error_ms in earlier_errors_ms {
+        set_all_clocks(&mut simulation, *error_ms)?;
+        highest_ms = highest_ms.max(append_entry(&mut simulation)?);
+    }
+    assert_eq!(simulation.get_closed_until_ms(), 0);
+    (0..7).for_each(|host| simulation.stop_host(host));
+    set_all_clocks(&mut simulation, upgrade_error_ms)?;
+    simulation.set_packet_filter(|_, _, _| true);
+    (0..7).for_each(|host| simulation.restart_host(host));
+    simulation.run_for(Duration::from_secs(2))?;
+    Ok((highest_ms, append_entry(&mut simulation)?))
+}
+
+#[test]
+fn an_upgrade_with_clocks_under_ten_seconds_behind_lowers_no_block_time() -> Result<(), Violation> {
+    for error_ms in [0, -9_000] {
+        let (highest_ms, next_ms) = upgrade_with_clock_errors(&[0], error_ms)?;
+        assert!(next_ms >= highest_ms, "error_ms is {error_ms}");
+    }
+    Ok(())
+}
+
+/// A limit in the threat model. The nodes observe the same in the first two cases, and only the second must follow
+/// the clocks. In the third, a close at the tip's time would not cover the earlier entry either.
+#[test]
+fn an_upgrade_follows_clocks_that_are_an_hour_behind_the_ledger() -> Result<(), Violation> {
+    for (earlier_errors_ms, error_ms) in
+        [(&[0][..], -HOUR_MS), (&[HOUR_MS], 0), (&[0, -HOUR_MS], -HOUR_MS)]
+    {
+        let (highest_ms, next_ms) = upgrade_with_clock_errors(earlier_errors_ms, error_ms)?;
+        let decrease_ms = highest_ms as i64 - next_ms as i64;
+        assert!((HOUR_MS - 60_000..HOUR_MS).contains(&decrease_ms), "{earlier_errors_ms:?}");
+    }
+    Ok(())
+}
+
 /// Closes a range, sets all clocks back, and injects the faults of `seed`. Returns whether a recovery happened.
 fn run_faults_after_close(node_count: u16, seed: u64) -> Result<bool, Violation> {
     let mut scenario = Scenario::generate(node_count, seed).with_joins();
