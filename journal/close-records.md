@@ -35,6 +35,18 @@ A committed close record defines completeness (T1, T2, T4), and only anchors def
 | A parent in the same view that is far ahead | It binds | Not built. Every correction of the clocks would cost a leader change |
 | | It binds nothing, and the earlier headers of the view still do | Chosen. Comparing with the parent alone would let a leader hide one anchor from the next behind a header dated 2099 |
 
+### The first close of an upgraded ledger
+
+If all clocks are an hour behind during the upgrade, later entries enter ranges that 0.7.0 called complete. A ledger that 0.7.0 dated an hour ahead, under clocks that are
+correct again, looks the same to the nodes. `an_upgrade_follows_clocks_that_are_an_hour_behind_the_ledger` simulates both, and every rule must give them one answer.
+
+| Option | Outcome |
+|---|---|
+| Close at the tip's time, whatever the clocks say | Not built. Completeness rested on the highest header time, and headers followed the clocks back, so one block under the slow clocks defeats it. It also closes a misdated tip for good |
+| Close at the highest header time, or make that a lower limit of T3 | Not built. It keeps every range. But a ledger that was once dated a year ahead then has a year of complete, empty exports under correct clocks. 0.7.0 had that too, but could lower the time, and nothing lowers a close |
+| Keep the earlier definition until the clocks pass that time | Not built. No range completes meanwhile, faulty nodes can raise that time, and an activation ends the wait with the same fault |
+| The tip's time, or the nodes' own if the tip is over 10 s ahead | Chosen. It is wrong only while most clocks are wrong during the upgrade, which operators can check |
+
 ## Costs
 
 Simulated on a LAN, one seed each:
@@ -53,6 +65,9 @@ Two faulty nodes of seven used to be able to date an entry back by any idle peri
 
 The model (`crates/model/src/time_ranges.rs`) lets an adversary commit any valid chain of five blocks, and dates it with the production calculator. It has 3.0 million states with
 any clocks, and 2.0 million with correct ones. Each of its eight mutations breaks a property. It takes one committed chain and B3's effect on anchors as given.
+
+`close_signatures.rs` checks T1 with 4 to 8 voters, and its six mutations fail. It also shows that the host keys of `f + 1` voters close any time. `history_close_state.rs` checks J4, and its five mutations fail.
+It assumes that no node votes from a snapshot after a loss. Storage had two ways to do so once both copies of the join snapshot were gone, and now refuses that start.
 
 Five mutations of the production code each fail a scripted simulation: no lower bound at `closed_until`, a change that resets it, votes for any time, no idle block, and no timeout for a withheld anchor.
 
