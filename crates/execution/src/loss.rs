@@ -161,6 +161,10 @@ impl LostRanges {
         self.blocks = merge_ranges(std::mem::take(&mut self.blocks).into_iter().chain(blocks));
     }
 
+    pub fn get_blocks(&self) -> &[Range<BlockKey>] {
+        &self.blocks
+    }
+
     /// Those with boundaries. Ranges of different declarations may overlap.
     pub fn get_ranges(&self) -> &[LostRange] {
         &self.ranges

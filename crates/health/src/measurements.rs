@@ -38,6 +38,8 @@ pub struct Measurements {
     pub missing_entry_count: Option<u64>,
     /// Committed blocks that are damaged or missing on the disk.
     pub damaged_block_count: u64,
+    /// J7: whether some are in a signed loss, so that only a restored backup could repair them.
+    pub has_destroyed_blocks: bool,
     pub damaged_page_count: u64,
     /// Local files with known damage.
     pub damaged_file_count: u64,
@@ -73,6 +75,7 @@ impl Measurements {
             batch_age: Duration::ZERO,
             missing_entry_count: None,
             damaged_block_count: 0,
+            has_destroyed_blocks: false,
             damaged_page_count: 0,
             damaged_file_count: 0,
             damaged_archive_file_count: 0,
@@ -141,6 +144,12 @@ impl Measurements {
                 HistoryMissing.with_message(format!(
                     "its archive has been unreachable for over {MAX_ARCHIVE_OUTAGE:?}"
                 ))
+            }),
+            self.has_destroyed_blocks.then(|| {
+                DataDamaged.with_message(
+                    "it has damaged blocks of a signed loss: run `nuvale wipe` on it once the other \
+                     copies are complete",
+                )
             }),
             check_damage(self.damaged_block_count, "blocks"),
             match self.archive_outage_duration.is_zero() {

@@ -144,6 +144,7 @@ fn a_node_with_an_incomplete_copy_votes_and_is_ready_only_while_a_copy_is_to_spa
     let cases: [(fn(&mut Measurements), _); _] = [
         (|own| own.missing_entry_count = Some(0), HistoryMissing),
         (|own| own.damaged_block_count = 1, DataDamaged),
+        (|own| own.has_destroyed_blocks = true, DataDamaged),
         (|own| own.damaged_page_count = 1, DataDamaged),
         (|own| own.damaged_file_count = 1, DataDamaged),
         (|own| own.damaged_archive_file_count = 1, DataDamaged),

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use nuvale_consensus::{Input, JoinReply, JoinRequest, PageBlock, Transfer, TransferGoal};
 use nuvale_execution::FullBlock;
@@ -15,8 +15,6 @@ use crate::join::{JoinClient, ReceivedReply};
 use crate::membership::Membership;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
-/// J7: a restored backup may have the blocks of a signed loss.
-const PADDING_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_BLOCKS_PER_ROUND: usize = 4096;
 /// Leaves the peers' disks to the appends.
 const MAX_BYTES_PER_SECOND: u64 = 100_000_000;
@@ -31,7 +29,7 @@ pub struct Repairer {
 impl Repairer {
     /// Returns only after a failed write.
     pub fn run(self) -> anyhow::Result<()> {
-        let (mut last_listed, mut probed_at) = (None, Instant::now());
+        let mut last_listed = None;
         loop {
             thread::sleep(ROUND_INTERVAL);
             let damaged = self.ledger.list_damaged_blocks(last_listed, MAX_BLOCKS_PER_ROUND);
@@ -40,24 +38,7 @@ impl Repairer {
                 tracing::warn!(block_count = damaged.len(), "fetching damaged blocks");
             }
             self.repair_blocks(&damaged)?;
-            if probed_at.elapsed() >= PADDING_PROBE_INTERVAL {
-                self.replace_padding()?;
-                probed_at = Instant::now();
-            }
         }
-    }
-
-    /// Each range of padded blocks costs one refused request per peer, unless that has its first block.
-    fn replace_padding(&self) -> Result<(), StorageError> {
-        let mut transfer = Transfer::new(0..0, PageBlock::MAX_BYTES);
-        for Range { start, end } in self.ledger.list_replaceable_padding().unwrap_or_default() {
-            for epoch in (start.0.0..=end.0.0).map(Epoch) {
-                let first_index = if epoch == start.0 { start.1.0 } else { 1 };
-                let end_index = if epoch == end.0 { end.1.0 } else { u64::MAX };
-                self.repair_range(&mut transfer, epoch, first_index..end_index)?;
-            }
-        }
-        Ok(())
     }
 
     /// A block that no peer serves stays listed for the next round.

@@ -1,5 +1,6 @@
 //! One part of the log with its indexes.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -94,6 +95,11 @@ impl ReplayedStore {
             snapshot.add_recent_blocks(&mut recovery.recovered);
         }
         let is_read_only = options.refuses_lost_records || recovery.gap.is_some();
+        // R5: the repair below overwrites this damage, in which the replay has found no committed block.
+        let damage = recovery.damage.iter().filter(|_| !is_read_only);
+        for index in BTreeSet::from_iter(damage.map(|it| it.start.segment)) {
+            ignore_full_disk(segments.keep_unreadable_file(index))?;
+        }
         segments.raise_reader_version(recovery.recovered.state.committee().format_version());
         let log = Arc::new(Log::open(
             segments,
@@ -112,7 +118,6 @@ impl ReplayedStore {
             recovery.gap,
             options.max_queued_repairs,
         ));
-        ledger.load_padded_blocks()?;
         ledger.resume_pending_repairs()?;
         for damage in &recovery.damage {
             match ledger.contain_damage(damage) {

@@ -46,7 +46,7 @@ impl LedgerCopy {
     }
 
     /// Returns whether `interruption` is at a signed loss, after which the audit then continues. A node
-    /// refuses a lost block, and a survivor's log has padding in its place.
+    /// refuses a lost block, and a directory lacks its record.
     pub(super) fn skip_signed_loss(
         &mut self,
         interruption: &Interruption,

@@ -155,6 +155,7 @@ impl Sampler {
             clock_offset_ms: clock_offset_ms.unwrap_or(0),
             block_time_offset: median_ms.map(measure_block_time_offset).unwrap_or_default(),
             damaged_block_count: storage.damaged_block_count,
+            has_destroyed_blocks: storage.has_destroyed_blocks,
             damaged_page_count: storage.damaged_page_count,
             damaged_file_count: storage.damaged_file_count,
             damaged_archive_file_count: storage.archive.map_or(0, |it| it.damaged_file_count),

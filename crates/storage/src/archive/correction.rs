@@ -9,7 +9,7 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use bytes::Bytes;
 
 use super::tags::TAG_BYTES;
-use super::{Archive, ArchiveError, ArchiveWriter, Branch, CHUNK_BYTES};
+use super::{Archive, ArchiveError, ArchiveWriter, CHUNK_BYTES};
 use crate::file_id::FileId;
 use crate::log::{MAX_RECORD_BYTES, list_segment_byte_errors};
 use crate::options::MAX_SEGMENT_BYTES;
@@ -54,15 +54,6 @@ impl ArchiveWriter {
         let Some(correction) = self.find_correction(file) else { return false };
         self.archive.corrections.lock().insert(file, correction);
         true
-    }
-
-    /// The bytes of the object of `file`, without a check of its tags.
-    pub fn read_unverified_object(&self, file: FileId) -> Result<Bytes, ArchiveError> {
-        let branch = self.manifest().files.find_branch(file).unwrap_or(Branch::ROOT);
-        let ([name, _], archive) =
-            (self.archive.get_object_names(file, branch), self.archive.clone());
-        let request = async move { archive.bucket.read_range(&name, 0..MAX_OBJECT_BYTES).await };
-        Ok(self.archive.bucket.spawn_request(request).wait_for_result()?.bytes)
     }
 
     fn find_correction(&self, file: FileId) -> Option<ByteCorrection> {

@@ -80,12 +80,12 @@ impl Holdings {
 }
 
 impl Ledger {
-    /// The gaps and the padded blocks, without I/O. Other damage is in the repair queues, and
+    /// The gaps and the destroyed blocks of signed losses, without I/O. Other damage is in the repair queues, and
     /// [`Ledger::scan_holdings`] finds all of it.
     pub fn get_holdings(&self) -> Holdings {
         let ranges = self.iter_stores().flat_map(|store| {
             let gap = store.history.as_ref().map(|history| history.get_gap());
-            gap.into_iter().chain(store.padded_blocks.lock().ranges.clone())
+            gap.into_iter().chain(store.destroyed_ranges.lock().clone())
         });
         Holdings::new(ranges, &self.get_lost_ranges())
     }

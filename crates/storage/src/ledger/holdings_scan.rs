@@ -44,7 +44,6 @@ impl Ledger {
                 positions: reader.find_positions_within(offsets),
                 holding,
             }));
-            ranges.extend(store.padded_blocks.lock().ranges.clone());
         }
         Holdings::new(ranges, &self.get_lost_ranges())
     }

@@ -10,6 +10,7 @@ mod challenge;
 mod check;
 mod correction;
 mod derived_snapshot;
+mod destroyed_blocks;
 mod durable_size;
 mod entries;
 mod gap_repair;
@@ -17,7 +18,6 @@ mod history;
 mod holdings;
 mod holdings_scan;
 mod pacer;
-mod padded_blocks;
 mod payloads;
 mod pending_repairs;
 mod pending_snapshots;
@@ -35,6 +35,7 @@ mod time_index;
 mod time_indexer;
 mod times;
 mod uncommitted_blocks;
+mod unreadable_pages;
 mod verifier;
 mod vote_chain;
 mod writer;
@@ -58,7 +59,6 @@ pub(crate) use history::History;
 pub use history::HistoryStatus;
 pub use holdings::{Holding, HoldingRange, Holdings};
 pub use holdings_scan::HistoryScan;
-use padded_blocks::PaddedBlocks;
 use pending_repairs::{PendingRepair, RepairList};
 pub use reader::LedgerReader;
 use recent_batches::RecentBatches;
@@ -108,7 +108,8 @@ pub struct Ledger {
     /// Of each of those two queues.
     max_queued_repairs: usize,
     lost_ranges: Mutex<Arc<LostRanges>>,
-    padded_blocks: Mutex<PaddedBlocks>,
+    /// J7: the logged blocks of signed losses that the last scan has found damaged in both tiers.
+    destroyed_ranges: Mutex<Vec<HoldingRange>>,
     block_summaries: Mutex<BlockSummaries>,
     log_gap: Option<Mutex<LogGap>>,
     /// By segment.
@@ -158,7 +159,7 @@ impl Ledger {
             damaged_pages: Mutex::default(),
             max_queued_repairs,
             lost_ranges: Mutex::default(),
-            padded_blocks: Mutex::default(),
+            destroyed_ranges: Mutex::default(),
             block_summaries: Mutex::default(),
             log_gap: log_gap.map(Mutex::new),
             replacements: Mutex::default(),
@@ -218,9 +219,6 @@ impl Ledger {
 
     /// `offset` is within the block.
     fn report_damaged_block(&self, row: u64, offset: LogOffset) -> StorageError {
-        if self.check_padding(row) {
-            return StorageError::MissingHistory;
-        }
         let (epoch, height) = self.index.read().get_block_height(row);
         let repair = self.queue_block_repair(row).then_some(PendingRepair::Block(epoch, height));
         self.store_found_damage(repair, FileId::Segment(offset.segment));

@@ -100,10 +100,15 @@ impl Ledger {
         self.restore_last_segment()?;
         if self.parse_block(&row, &self.log.read_extent(extent)?).is_none() {
             let (epoch, height) = (header.epoch, header.height);
-            // J7: the peer that has a block outside the signed losses may lack its neighbors.
-            if !self.get_lost_ranges().contains_block((epoch, height))
-                && self.has_unreadable_lost_page(extent.offset, extent.get_end().byte)?
-            {
+            // J7: the peer that has this block may lack an adjacent one of a signed loss.
+            let lost = self.get_lost_ranges();
+            let is_protected = |block| block != (epoch, height) && lost.contains_block(block);
+            if self.shares_unreadable_page(extent.offset, extent.get_end().byte, is_protected)? {
+                tracing::error!(
+                    offset = %extent.offset,
+                    "an unreadable page may have the only copy of a lost block, and is not repaired: if the \
+                     failure is permanent, stop the node and replace the segment with a copy from `dd bs=4096 conv=noerror,sync`"
+                );
                 return Err(StorageError::DamagedBlock { epoch, height });
             }
             self.check_adjacent_records(extent)?;
@@ -127,7 +132,6 @@ impl Ledger {
                 }
             }
         }
-        self.padded_blocks.lock().remove_row(row_index);
         self.damaged_blocks.lock().remove(&(header.epoch, header.height));
         self.remove_completed_repairs().map(|()| true)
     }
@@ -203,7 +207,7 @@ impl Ledger {
         self.store_damaged_segment(start.segment)?;
         if start.byte == 0 {
             self.status.lock().found_damage_total += 1;
-            if self.has_unreadable_lost_page(start, LogOffset::START.byte)? {
+            if self.shares_unreadable_page(start, LogOffset::START.byte, |_| true)? {
                 return Ok(());
             }
             self.log.segments.save_damaged_bytes(start, end)?;
@@ -222,7 +226,7 @@ impl Ledger {
     }
 
     /// Fills the bytes from `start` to `end`, which precede block row `next_row`, with padding.
-    /// Without an `end` it seals the segment.
+    /// Without an `end` it seals the segment. It leaves an unreadable page to the repair of the blocks in it.
     pub(super) fn replace_records(
         &self,
         mut start: LogOffset,
@@ -235,7 +239,7 @@ impl Ledger {
             return Ok(());
         }
         self.status.lock().found_damage_total += 1;
-        if self.has_unreadable_lost_page(start, end.unwrap_or(u32::MAX))? {
+        if self.shares_unreadable_page(start, end.unwrap_or(u32::MAX), |_| true)? {
             return Ok(());
         }
         self.log.segments.save_damaged_bytes(start, end)?;

@@ -7,6 +7,7 @@ use std::iter::Peekable;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use super::destroyed_blocks::DestroyedBlockScan;
 use super::pacer::{Interruption, Pacer, StopSignal};
 use super::scrubber::MAX_DEFAULT_BYTES_PER_SECOND;
 use super::{Ledger, PendingRepair};
@@ -75,7 +76,8 @@ struct Repairer {
     restore_backoff: Backoff,
     list_backoff: Backoff,
     evidence_backoff: Backoff,
-    padding_backoff: Backoff,
+    destroyed_block_scan: DestroyedBlockScan,
+    scan_backoff: Backoff,
     rebuild_backoff: Backoff,
     check_backoffs: HashMap<FileId, Backoff>,
 }
@@ -89,10 +91,10 @@ impl Repairer {
             if let Err(error) = ledger.restore_manifest_files() {
                 tracing::error!(%error, "cannot restore the archive's manifest");
             }
-            ledger.recheck_padding(ledger.get_reader());
         }
         self.continue_search(ledger, stop);
-        self.padding_backoff.run_step(|| Ok(ledger.pad_lost_blocks().map(|()| true)?));
+        self.scan_backoff
+            .run_step(|| Ok(self.destroyed_block_scan.run_step(ledger).map(|()| true)?));
         self.list_backoff.run_step(|| Ok(ledger.flush_repair_list().map(|()| true)?));
         self.check_listed_files(ledger, stop);
         let rebuilt_count = ledger.status.lock().rebuilt_page_total;

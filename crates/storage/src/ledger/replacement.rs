@@ -52,10 +52,6 @@ impl<'ledger> RowComparison<'ledger> {
             match self.rows.last() {
                 Some(row) if row.extent.get_end() <= record.extent.offset => _ = self.rows.pop(),
                 Some(row) if row.extent == record.extent => {
-                    let row_index = self.unread_rows.start - self.rows.len() as u64;
-                    if self.ledger.record_padding(row_index, record) {
-                        return Ok(true);
-                    }
                     let header = nuvale_types::encoding::decode_prefix(&mut &record.body[..]);
                     return Ok(header.is_ok_and(|header| row.matches_header(&header)));
                 }

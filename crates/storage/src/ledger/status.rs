@@ -8,6 +8,8 @@ use crate::{ArchiveStatus, HistoryStatus};
 pub struct StorageStatus {
     /// Committed blocks that await a copy from a peer.
     pub damaged_block_count: u64,
+    /// J7: whether logged blocks of a signed loss are damaged in both tiers, so that the node needs a wipe.
+    pub has_destroyed_blocks: bool,
     /// Index pages that await their rebuild.
     pub damaged_page_count: u64,
     /// Local files in which damage was found, until a check finds them intact.
@@ -37,14 +39,14 @@ pub struct StorageStatus {
 impl Ledger {
     pub fn get_status(&self) -> StorageStatus {
         let totals = *self.status.lock();
-        let (lost, padded) = (self.get_lost_ranges(), self.padded_blocks.lock().ranges.clone());
-        let unsigned_count = padded.iter().filter(|it| !lost.contains_blocks(&it.blocks)).count();
-        let damaged_block_count = (self.damaged_blocks.lock().len() + unsigned_count) as u64;
+        let damaged_block_count = self.damaged_blocks.lock().len() as u64;
+        let has_destroyed_blocks = !self.destroyed_ranges.lock().is_empty();
         let damaged_page_count = self.damaged_pages.lock().len() as u64;
         let damaged_file_count =
             self.repair_list.lock().iter_files().count() as u64 + u64::from(self.log_gap.is_some());
         let status = StorageStatus {
             damaged_block_count,
+            has_destroyed_blocks,
             damaged_page_count,
             damaged_file_count,
             unreadable_page_total: self.tiers().disk.get_unreadable_page_count(),
@@ -65,6 +67,7 @@ impl StorageStatus {
 
     fn add_history(mut self, history: Self) -> Self {
         self.damaged_block_count += history.damaged_block_count;
+        self.has_destroyed_blocks |= history.has_destroyed_blocks;
         self.damaged_page_count += history.damaged_page_count;
         self.damaged_file_count += history.damaged_file_count;
         self.found_damage_total += history.found_damage_total;

@@ -289,6 +289,7 @@ impl SegmentDirectory {
 
     /// R5: like [`SegmentDirectory::truncate`], and keeps the removed bytes for the operator.
     pub fn set_aside_from(&self, end: LogOffset) -> Result<(), StorageError> {
+        self.keep_unreadable_file(end.segment)?;
         self.save_damaged_bytes(end, None)?;
         for index in self.list_segments_after(end.segment)? {
             let path = self.get_path(index);
@@ -298,6 +299,22 @@ impl SegmentDirectory {
             file::sync_parent(&path)?;
         }
         self.truncate(end)
+    }
+
+    /// If segment `index` has an unreadable page, moves the file itself to `damaged/` and leaves a copy: no
+    /// copy has that page, and its failure may be transient. The segment must not be open for appends.
+    pub fn keep_unreadable_file(&self, index: u32) -> Result<(), StorageError> {
+        let (start, path) = (LogOffset { segment: index, byte: 0 }, self.get_path(index));
+        let Some(metadata) = file::find_metadata(&path)? else { return Ok(()) };
+        let initial_count = self.tiers.disk.get_unreadable_page_count();
+        let bytes = self.read(start, metadata.len() as usize)?;
+        if self.tiers.disk.get_unreadable_page_count() == initial_count {
+            return Ok(());
+        }
+        let target = self.prepare_damaged_path(start)?;
+        fs::hard_link(&path, &target).context("link", &path)?;
+        file::sync_parent(&target)?;
+        file::write_atomically(&path, &bytes)
     }
 
     /// Highest first, so that an interrupted removal leaves no hole.

@@ -69,6 +69,23 @@ pub fn locate_page(directory: &Path, record: &RawRecord) -> (PathBuf, u64) {
     (get_segment_path(directory, offset.segment), u64::from(offset.byte) / PAGE_BYTES)
 }
 
+/// A restored backup has no index, and may be the only copy of its blocks.
+#[test]
+fn a_start_that_ends_the_log_at_an_unreadable_page_keeps_that_page() {
+    let (history, directory) = write_long_history();
+    let (path, blocks) = (directory.path(), find_records(directory.path(), RecordKind::Block));
+    fs::remove_dir_all(path.join("index")).unwrap();
+    let page = locate_page(path, &blocks[blocks.len() / 2]);
+    let range = (page.1 * PAGE_BYTES) as usize..((page.1 + 1) * PAGE_BYTES) as usize;
+    let read_page = |path: &Path| fs::read(path).unwrap().get(range.clone()).map(<[u8]>::to_vec);
+    let expected = Some(read_page(&page.0).unwrap());
+    let node = TestNode::open(path, BadPages::new(Errno::IO, [page]).build_options());
+    assert!(node.storage.has_lost_records);
+    catch_up(path, node, &history);
+    let mut entries = fs::read_dir(path.join("damaged")).unwrap();
+    assert!(entries.any(|entry| read_page(&entry.unwrap().path()) == expected));
+}
+
 #[test]
 fn unreadable_pages_of_the_log_and_the_index_are_repaired_and_counted() {
     let (history, directory) = write_long_history();

@@ -1,12 +1,13 @@
 //! J7: a copy with a signed loss, on a survivor and on a node that has copied the history around it.
 
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use nuvale_execution::{CommittedState, JoinSnapshot, LostRange, LostRanges};
-use nuvale_storage::{Holding, LogItem, RecordKind, StorageError, install_join_snapshot};
+use nuvale_storage::{RecordKind, StorageError, StorageOptions, install_join_snapshot};
+use nuvale_types::Epoch;
 use nuvale_types::merkle::{SubtreeSource, prove_inclusion, verify_inclusion};
-use nuvale_types::{Digest, Epoch, Height};
 use rustix::io::Errno;
 use tempfile::tempdir;
 
@@ -166,51 +167,51 @@ fn the_blocks_next_to_an_unconfirmed_boundary_have_no_time() {
     );
 }
 
-#[test]
-fn a_survivor_pads_its_lost_blocks_and_takes_them_from_a_peer_later() {
-    let (history, directory) = (build_history(), tempdir().unwrap());
-    history.write_to(directory.path(), history.commits.len());
-    let mut records = read_records(directory.path());
+/// Writes a survivor's log, and returns the path and the original bytes of each segment that it then damages.
+fn write_damaged_log(history: &History, directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    history.write_to(directory, history.commits.len());
+    let mut records = read_records(directory);
     records.retain(|record| record.kind == RecordKind::Block);
-    records[LOST_INDEXES].iter().for_each(|record| damage_record(directory.path(), record));
-    let lost = build_lost_ranges(&history, true);
-    let mut node = TestNode::open(directory.path(), enable_scrubber(build_options()));
-    let ledger = node.storage.ledger.clone();
-    wait_until("the damage is found", || {
-        ledger.get_status().damaged_block_count == LOST_INDEXES.len() as u64
-    });
-    node.storage.apply_lost_ranges(&lost);
-    wait_until("the lost blocks are padded", || !ledger.get_status().has_local_damage());
-    assert_only_lost_entries_are_refused(&history, &node);
-    assert!(scan_log(directory.path()).iter().all(|item| matches!(item, LogItem::Record(_))));
-    ledger
-        .get_reader()
-        .answer_challenge(Digest::ZERO, get_size(&history, LOST_INDEXES.end))
-        .unwrap();
-    drop((node, ledger));
+    let paths = records[LOST_INDEXES].iter().map(|it| locate_page(directory, it).0);
+    let backup = paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect();
+    records[LOST_INDEXES].iter().for_each(|record| damage_record(directory, record));
+    backup
+}
 
-    let mut node = TestNode::open(directory.path(), build_options());
-    assert!(node.storage.ledger.get_status().damaged_block_count > 0);
-    node.storage.apply_lost_ranges(&lost);
-    wait_until("the listed files are checked", || {
-        !node.storage.ledger.get_status().has_local_damage()
+/// Returns once the node reports exactly the lost positions as its gap.
+fn open_survivor(history: &History, directory: &Path, options: StorageOptions) -> TestNode {
+    let mut node = TestNode::open(directory, enable_scrubber(options));
+    node.storage.apply_lost_ranges(&build_lost_ranges(history, true));
+    let lost = get_size(history, LOST_INDEXES.start)..get_size(history, LOST_INDEXES.end);
+    wait_until("the lost positions are a gap", || {
+        node.storage.ledger.list_history_gaps() == std::slice::from_ref(&lost)
     });
-    assert_only_lost_entries_are_refused(&history, &node);
+    node
+}
+
+#[test]
+fn a_survivor_keeps_the_bytes_of_its_lost_blocks_and_takes_them_from_a_peer_later() {
+    let (history, directory) = (build_history(), tempdir().unwrap());
+    let backup = write_damaged_log(&history, directory.path());
+    let read_segments = || Vec::from_iter(backup.iter().map(|it| fs::read(&it.0).unwrap()));
+    let expected = read_segments();
+    // The loss exceeds this queue.
+    let options = StorageOptions { max_queued_repairs: 2, ..build_options() };
+    drop(open_survivor(&history, directory.path(), options));
+    let node = open_survivor(&history, directory.path(), build_options());
     let ledger = &node.storage.ledger;
-    let holdings = ledger.scan_holdings(Default::default());
-    let [start, end] =
-        [LOST_INDEXES.start, LOST_INDEXES.end].map(|it| (Epoch(0), Height(it as u64 + 1)));
-    assert_eq!(holdings.list_unreadable_blocks(), ledger.list_replaceable_padding().unwrap());
-    assert!(
-        holdings
-            .iter_ranges(Holding::AcceptedLoss)
-            .map(|it| it.blocks.clone())
-            .eq(Some(start..end))
-    );
+    wait_until("every lost block is requested from the peers", || {
+        ledger.list_damaged_blocks(None, usize::MAX).len() == LOST_INDEXES.len()
+    });
+    let status = ledger.get_status();
+    assert!(status.has_destroyed_blocks && status.has_local_damage(), "{status:?}");
+    assert!(read_segments() == expected);
     for block in history.iter_blocks().skip(LOST_INDEXES.start).take(LOST_INDEXES.len()) {
         assert!(ledger.repair_block(block).unwrap());
     }
-    wait_until("no block is padded", || ledger.list_history_gaps().is_empty());
+    wait_until("the copy is complete", || {
+        ledger.list_history_gaps().is_empty() && !ledger.get_status().has_local_damage()
+    });
     history.assert_matches(ledger);
 }
 
@@ -246,43 +247,31 @@ fn a_transient_read_failure_destroys_no_restored_block() {
     wait_until("no damage is listed", || !ledger.get_status().has_local_damage());
 }
 
-/// A wipe would otherwise erase the only copy of those blocks.
+/// A node learns of a loss only after its start, or from a peer.
 #[test]
-fn a_segment_that_is_put_back_ends_the_gap_of_its_padded_blocks() {
+fn a_transient_read_failure_destroys_no_block_before_the_loss_is_known() {
     let (history, directory) = (build_history(), tempdir().unwrap());
     history.write_to(directory.path(), history.commits.len());
-    let mut records = read_records(directory.path());
-    records.retain(|record| record.kind == RecordKind::Block);
-    let paths = records[LOST_INDEXES].iter().map(|it| locate_page(directory.path(), it).0);
-    let backup = Vec::from_iter(paths.map(|path| (std::fs::read(&path).unwrap(), path)));
-    records[LOST_INDEXES].iter().for_each(|record| damage_record(directory.path(), record));
-    let lost = build_lost_ranges(&history, true);
-    let mut node = TestNode::open(directory.path(), enable_scrubber(build_options()));
-    node.storage.apply_lost_ranges(&lost);
-    wait_until("the lost blocks are padded", || {
-        let ledger = &node.storage.ledger;
-        !ledger.list_history_gaps().is_empty() && !ledger.get_status().has_local_damage()
-    });
-    drop(node);
-    backup.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
-    let node = open_with_loss(directory.path(), &lost);
-    history.assert_matches(&node.storage.ledger);
-    assert_eq!(node.storage.ledger.list_history_gaps(), []);
+    let records = read_records(directory.path());
+    let disk = BadPages::new(Errno::IO, []);
+    let node = TestNode::open(directory.path(), enable_scrubber(disk.build_options()));
+    let ledger = &node.storage.ledger;
+    disk.pages.lock().extend(records[..60].iter().map(|it| locate_page(directory.path(), it)));
+    wait_until("the damage is found", || ledger.get_status().damaged_block_count > 0);
+    let pass_total = ledger.get_status().scrub_pass_total;
+    wait_until("a pass has ended", || ledger.get_status().scrub_pass_total > pass_total + 1);
+    disk.pages.lock().clear();
+    history.assert_matches(ledger);
 }
 
-/// The rebuild of a page replays the log, which ends at the padding.
+/// A wipe would otherwise erase the only copy of those blocks.
 #[test]
-fn known_issue_a_survivor_with_padding_rebuilds_a_later_page_of_its_index() {
+fn a_segment_that_is_put_back_ends_the_gap_of_its_lost_blocks() {
     let (history, directory) = (build_history(), tempdir().unwrap());
-    history.write_to(directory.path(), history.commits.len());
-    let mut records = read_records(directory.path());
-    records.retain(|record| record.kind == RecordKind::Block);
-    records[LOST_INDEXES].iter().for_each(|record| damage_record(directory.path(), record));
-    flip_bit(&directory.path().join("index/tree-00.table"), 5 * 4096 + 100);
-    let mut node = TestNode::open(directory.path(), enable_scrubber(build_options()));
-    node.storage.apply_lost_ranges(&build_lost_ranges(&history, true));
-    let ledger = &node.storage.ledger;
-    wait_until("the lost blocks are padded", || !ledger.list_history_gaps().is_empty());
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    nuvale_test_support::expect_failure(ledger.get_status().damaged_page_count == 0);
+    let backup = write_damaged_log(&history, directory.path());
+    drop(open_survivor(&history, directory.path(), build_options()));
+    backup.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    let node = open_with_loss(directory.path(), &build_lost_ranges(&history, true));
+    history.assert_matches(&node.storage.ledger);
+    assert_eq!(node.storage.ledger.list_history_gaps(), []);
 }

@@ -16,7 +16,8 @@ use super::lost_history::{
     assert_selection_by_time, declare_loss, restore_lost_log, wait_for_complete_copies,
     wait_for_status, write_index_snapshot,
 };
-use crate::support::{TIMEOUT, TestCluster, decode_payload, wait_until};
+use crate::support::{TestCluster, decode_payload, wait_until};
+use crate::wipe::invoke_wipe;
 
 const DAMAGED_PAYLOAD: &str = "damaged on both survivors";
 
@@ -152,8 +153,7 @@ async fn the_blocks_between_and_after_two_losses_are_copied_and_replace_the_surv
     assert_selection_by_time(&cluster).await;
 }
 
-#[tokio::test]
-async fn the_history_after_a_loss_is_copied_if_the_last_lost_block_is_readable() {
+async fn recover_with_readable_lost_block() -> TestCluster {
     let payloads = [DAMAGED_PAYLOAD, "damaged until the export"];
     let mut cluster = start_with_entries(&payloads).await;
     recover_with_damage(&mut cluster, |data_directory| {
@@ -162,6 +162,12 @@ async fn the_history_after_a_loss_is_copied_if_the_last_lost_block_is_readable()
     })
     .await;
     assert_eq!(wait_for_lost_entry_count(&cluster).await, 2);
+    cluster
+}
+
+#[tokio::test]
+async fn the_history_after_a_loss_is_copied_if_the_last_lost_block_is_readable() {
+    let mut cluster = recover_with_readable_lost_block().await;
     let status = cluster.invoke_as_operator("status --verify --node 4");
     status.expect_error(1, "lacks lost entries that another node has").await;
     declare_loss(&mut cluster, &[0, 1, 4, 5]).await;
@@ -171,9 +177,8 @@ async fn the_history_after_a_loss_is_copied_if_the_last_lost_block_is_readable()
     // The two losses overlap, and only the smaller one is a gap.
     let gap = "lacks positions 0..1, and";
     cluster.invoke_as_auditor("audit --node 4 --timeout 5s").expect_error(3, gap).await;
-    for node_id in [0, 4].map(NodeId) {
-        cluster.invoke_offline_audit(node_id).expect_error(3, gap).await;
-    }
+    cluster.invoke_offline_audit(NodeId(4)).expect_error(3, gap).await;
+    cluster.invoke_offline_audit(NodeId(0)).expect_error(1, "position is 0 (damaged)").await;
 }
 
 #[tokio::test]
@@ -241,14 +246,13 @@ async fn recover_with_lost_certificates() -> TestCluster {
 async fn intact_blocks_whose_certificates_are_lost_are_copied_and_outlast_the_survivors() {
     let mut cluster = recover_with_lost_certificates().await;
     assert_eq!(wait_for_lost_entry_count(&cluster).await, 2);
-    wait_for_status(&cluster, NodeId(0), |it| it.cause.is_none() && it.lost_entry_count == 2).await;
+    wait_for_status(&cluster, NodeId(0), |it| requires_wipe(it) && it.lost_entry_count == 2).await;
     let gaps = "lacks positions 1..2, 3..4, and its other entries below 20";
     cluster.invoke_as_auditor("audit --node 4 --timeout 2s").expect_error(3, gaps).await;
     // An auditor who gets a backup has no other copy of the signed loss.
     super::lost_history::remove_installed_loss(&cluster);
-    for node_id in [0, 4].map(NodeId) {
-        cluster.invoke_offline_audit(node_id).expect_error(3, gaps).await;
-    }
+    cluster.invoke_offline_audit(NodeId(4)).expect_error(3, gaps).await;
+    cluster.invoke_offline_audit(NodeId(0)).expect_error(1, "position is 1 (damaged)").await;
     for node_id in [0, 1].map(NodeId) {
         cluster.stop_nodes(&[node_id]).await.unwrap();
         cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
@@ -257,6 +261,8 @@ async fn intact_blocks_whose_certificates_are_lost_are_copied_and_outlast_the_su
     cluster.stop_nodes(&[4, 5].map(NodeId)).await.unwrap();
     cluster.start_and_wait().await;
     cluster.wait_until_ready(Duration::from_secs(45)).await.unwrap();
+    wait_for_complete_copies(&cluster, &[0]).await;
+    cluster.invoke_offline_audit(NodeId(0)).expect_error(3, gaps).await;
     for node_id in [0, 1, 4, 5] {
         for (position, payload) in [(0, "first uncertified"), (2, "second uncertified")] {
             let read = format!("read --from {position} --count 1 --node {node_id} --timeout 60s");
@@ -266,49 +272,90 @@ async fn intact_blocks_whose_certificates_are_lost_are_copied_and_outlast_the_su
     }
 }
 
-#[tokio::test]
-async fn a_survivor_verifies_its_copy_after_the_loss_of_its_damaged_block_is_accepted() {
-    let mut cluster = recover_with_damaged_block(1, true).await;
-    wait_for_lost_entry_count(&cluster).await;
-    for _ in 0..2 {
-        cluster.wait_until_ready(TIMEOUT).await.unwrap();
-        let status = cluster.invoke_as_operator("status --verify --json --node 0 --timeout 5s");
-        assert_eq!(status.run().await.parse_lines()[0]["nodes"][0]["is_copy_verified"], true);
-        assert_eq!(wait_for_status(&cluster, NodeId(0), |_| true).await.lost_entry_count, 1);
-        cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
-        cluster.start_and_wait().await;
-    }
-}
-
 fn lacks_only_one_entry(status: &NodeStatus) -> bool {
     status.cause.is_none() && status.lost_entry_count == 1
 }
 
-/// Survivor 0 is stopped, and has padding for position 1. Like a backup, it has no index.
-async fn remove_index_of_padded_log() -> TestCluster {
+fn requires_wipe(status: &NodeStatus) -> bool {
+    status.cause.as_ref().is_some_and(|cause| format!("{cause:?}").contains("run `nuvale wipe`"))
+}
+
+#[tokio::test]
+async fn a_survivor_with_lost_blocks_counts_as_a_copy_only_after_its_wipe() {
+    let mut cluster = start_with_entries(&["before", DAMAGED_PAYLOAD, "after"]).await;
+    recover_with_damage(&mut cluster, select_blocks).await;
+    assert_eq!(wait_for_lost_entry_count(&cluster).await, 1);
+    for node_id in [0, 1].map(NodeId) {
+        assert_eq!(wait_for_status(&cluster, node_id, requires_wipe).await.lost_entry_count, 1);
+    }
+    let verify = cluster.invoke_as_operator("status --verify --node 4");
+    let stderr = verify.expect_error(1, "too few nodes have the whole ledger").await.stderr;
+    assert!(stderr.contains("node 4 has verified its copy"), "{stderr}");
+    let verify = cluster.invoke_as_operator("status --verify --node 0 --timeout 5s");
+    verify.expect_error(1, "has damage").await;
+    // Only node 5 would remain as a copy.
+    invoke_wipe(&cluster, NodeId(4), "5s").expect_error(1, "hold 1 independent copies").await;
+    for node_id in [0, 1].map(NodeId) {
+        invoke_wipe(&cluster, node_id, "60s").run().await.expect_exit_code(0);
+        assert_eq!(cluster.wait_for_exit().await.node_id, node_id);
+        cluster.start_and_wait().await;
+        wait_for_status(&cluster, node_id, lacks_only_one_entry).await;
+    }
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+    cluster.run_as_operator("status --verify").await;
+    assert_entries_around_loss(&cluster).await;
+    // Its backup, which has no index, now gives a report with the later entries.
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+    fs::remove_dir_all(cluster.resolve_path("nodes/0/data/index")).unwrap();
+    fs::remove_file(cluster.resolve_path("0.report")).unwrap();
+    let export = cluster.invoke_as_operator(&format_export(NodeId(0)));
+    export.expect_error(0, "epoch 1, 20").await;
+}
+
+/// The loss has two blocks, of which only the survivors can read the second.
+#[tokio::test]
+async fn a_survivor_is_wiped_only_after_its_readable_lost_blocks_are_copied() {
+    let mut cluster = recover_with_readable_lost_block().await;
+    assert_eq!(wait_for_status(&cluster, NodeId(0), requires_wipe).await.lost_entry_count, 1);
+    let wipe = invoke_wipe(&cluster, NodeId(0), "5s");
+    wipe.expect_error(1, "lacks lost entries that node 0 may hold").await;
+    declare_loss(&mut cluster, &[0, 1, 4, 5]).await;
+    for node_id in [4, 5].map(NodeId) {
+        wait_for_status(&cluster, node_id, lacks_only_one_entry).await;
+    }
+    wait_for_status(&cluster, NodeId(0), requires_wipe).await;
+    invoke_wipe(&cluster, NodeId(0), "60s").run().await.expect_exit_code(0);
+}
+
+/// Survivor 0 is stopped, and position 1 is damaged on it. Like a backup, it has no index.
+async fn remove_index_of_damaged_log() -> TestCluster {
     let mut cluster = start_with_entries(&["before", DAMAGED_PAYLOAD, "after"]).await;
     recover_with_damage(&mut cluster, select_blocks).await;
     wait_for_lost_entry_count(&cluster).await;
-    wait_for_status(&cluster, NodeId(0), lacks_only_one_entry).await;
+    wait_for_status(&cluster, NodeId(0), requires_wipe).await;
     cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
     fs::remove_dir_all(cluster.resolve_path("nodes/0/data/index")).unwrap();
     cluster
 }
 
-/// The replay of the log ends at its padding.
+/// The replay of the log ends at its damage.
 #[tokio::test]
-async fn known_issue_a_backup_with_padding_gives_a_recovery_report() {
-    let cluster = remove_index_of_padded_log().await;
+async fn known_issue_a_backup_with_damaged_lost_blocks_gives_a_recovery_report() {
+    let cluster = remove_index_of_damaged_log().await;
     fs::remove_file(cluster.resolve_path("0.report")).unwrap();
     let outcome = cluster.invoke_as_operator(&format_export(NodeId(0))).run().await;
     nuvale_test_support::expect_failure(outcome.exit_code == Some(0));
 }
 
 #[tokio::test]
-async fn a_survivor_with_padding_gets_the_later_entries_again_after_the_loss_of_its_index() {
-    let mut cluster = remove_index_of_padded_log().await;
+async fn a_survivor_with_lost_blocks_gets_the_later_entries_again_after_the_loss_of_its_index() {
+    let mut cluster = remove_index_of_damaged_log().await;
     cluster.start_node(NodeId(0)).unwrap();
     wait_for_status(&cluster, NodeId(0), lacks_only_one_entry).await;
+    assert_entries_around_loss(&cluster).await;
+}
+
+async fn assert_entries_around_loss(cluster: &TestCluster) {
     for (position, payload) in [(0, "before"), (2, "after")] {
         let read = format!("read --from {position} --count 1 --node 0 --timeout 60s");
         let leaves = cluster.invoke_as_auditor(&read).read_json().await;

@@ -96,12 +96,8 @@ impl Ledger {
         Ok(pairs.any(|(local, archived)| local.is_some_and(|local| local != archived)))
     }
 
-    /// J7: without those of padded blocks, which have no header.
     fn read_file_rows(&self, file: FileId) -> Result<Vec<BlockRow>, StorageError> {
         let Some(index) = file.as_segment() else { return Ok(Vec::new()) };
-        let row_indexes = self.find_segment_rows(index)?;
-        let rows = self.get_reader().read_rows(TableId::Blocks, row_indexes.clone())?;
-        let padded = self.padded_blocks.lock();
-        Ok(row_indexes.zip(rows).filter(|it| !padded.contains_row(it.0)).map(|it| it.1).collect())
+        self.get_reader().read_rows(TableId::Blocks, self.find_segment_rows(index)?)
     }
 }

@@ -181,9 +181,6 @@ impl Archiver {
             }
         }
         let new_branch = foreign_index.map(|index| self.writer.select_new_branch(index));
-        if new_branch.is_none() && !self.save_object_with_lost_blocks(file)? {
-            return Ok(false);
-        }
         if !self.upload_file(file, new_branch)? {
             return Ok(false);
         }
@@ -196,28 +193,6 @@ impl Archiver {
             self.archive.status.lock().restored_file_total += 1;
         }
         Ok(is_restored)
-    }
-
-    /// J7: a download skips each damaged chunk, so the object may have the only bytes of a padded block.
-    /// Returns whether an upload may replace it.
-    fn save_object_with_lost_blocks(&self, file: FileId) -> Result<bool, StorageError> {
-        let Some(index) = file.as_segment() else { return Ok(true) };
-        // A block is padded before it leaves the queue.
-        if self.ledger.is_repair_pending(file)? {
-            return Ok(false);
-        }
-        if !self.ledger.has_padded_block(index)? {
-            return Ok(true);
-        }
-        let bytes = match self.writer.read_unverified_object(file) {
-            Err(error) if error.fault.is_damage() => return Ok(true),
-            result => result?,
-        };
-        // A retry writes the same file.
-        let name = format!("{index:010}-{:08x}.object", file::compute_checksum(&bytes));
-        let directory = self.ledger.tiers().get_path("damaged");
-        file::create_directory(&directory)?;
-        file::write_atomically(&directory.join(name), &bytes).map(|()| true)
     }
 
     fn withdraw_damage(&self, file: FileId, blocks: &[(Epoch, Height)]) {

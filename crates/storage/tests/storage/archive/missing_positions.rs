@@ -42,13 +42,16 @@ fn positions_of_lost_or_unread_objects_count_as_missing() {
 
 /// J7. The loss has all blocks of the object, of which only those in an altered chunk are destroyed.
 #[test]
-fn a_segment_with_lost_blocks_is_archived_again_with_its_other_blocks() {
+fn an_object_with_lost_blocks_is_kept_and_only_its_unreadable_entries_are_a_gap() {
     for is_object_deleted in [false, true] {
         let tiers = Tiers::with_history();
+        let object_path = tiers.get_object_path(SEGMENT);
+        let original = fs::read(&object_path).unwrap();
         match is_object_deleted {
-            true => fs::remove_file(tiers.get_object_path(SEGMENT)).unwrap(),
-            false => overwrite_bytes(&tiers.get_object_path(SEGMENT), 1000, b"altered"),
+            true => fs::remove_file(&object_path).unwrap(),
+            false => overwrite_bytes(&object_path, 1000, b"altered"),
         }
+        let expected = fs::read(&object_path).ok();
         let exported = tiers.open(build_options()).storage.ledger.scan_holdings(Default::default());
         let mut lost = LostRanges::default();
         lost.insert_blocks(exported.list_unreadable_blocks());
@@ -56,54 +59,24 @@ fn a_segment_with_lost_blocks_is_archived_again_with_its_other_blocks() {
         node.storage.apply_lost_ranges(&lost.into());
         let ledger = &node.storage.ledger;
         read_all_leaves(ledger).unwrap_err();
-        wait_until("the padded segment replaces its object", || {
-            let status = get_status(&node);
-            status.restored_file_total > 0 && status.damaged_file_count == 0
+        wait_until("the lost blocks are requested from the peers", || {
+            ledger.get_status().has_destroyed_blocks
+                && !ledger.list_damaged_blocks(None, 1).is_empty()
         });
-        tiers.wait_until_evicted(&[SEGMENT]);
-        wait_until("no damage is listed", || !ledger.get_status().has_local_damage());
         let (gaps, signed) = (ledger.list_history_gaps(), exported.list_unreadable_positions());
-        assert_eq!(ledger.scan_holdings(Default::default()).list_unreadable_positions(), gaps);
         assert!(gaps == signed || !is_object_deleted && gaps[0].end <= signed[0].end, "{gaps:?}");
         for position in signed[0].start.saturating_sub(1)..=signed[0].end {
             match ledger.get_reader().read_leaves(position..position + 1, 1, |_, _| true) {
-                Err(StorageError::MissingHistory) => assert!(gaps[0].contains(&position)),
-                leaves => assert!(leaves.unwrap()[0] == HISTORY.leaves[position as usize]),
+                Err(_) => assert!(gaps[0].contains(&position)),
+                Ok(leaves) => assert!(leaves[0] == HISTORY.leaves[position as usize]),
             }
         }
-        assert!(!ledger.get_status().has_local_damage());
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        assert!(fs::read(&object_path).ok() == expected && ledger.get_status().has_damage());
+
+        fs::write(&object_path, original).unwrap();
+        wait_until("the copy is complete", || {
+            ledger.list_history_gaps().is_empty() && !ledger.get_status().has_damage()
+        });
     }
-}
-
-/// Alters the object of `SEGMENT`, signs its loss, and returns the node once padding has replaced that object.
-fn pad_altered_object(tiers: &Tiers) -> TestNode {
-    overwrite_bytes(&tiers.get_object_path(SEGMENT), 1000, b"altered");
-    let exported = tiers.open(build_options()).storage.ledger.scan_holdings(Default::default());
-    let mut lost = LostRanges::default();
-    lost.insert_blocks(exported.list_unreadable_blocks());
-    let mut node = tiers.open(tiers.build_options());
-    node.storage.apply_lost_ranges(&lost.into());
-    read_all_leaves(&node.storage.ledger).unwrap_err();
-    wait_until("the object is replaced", || get_status(&node).restored_file_total > 0);
-    tiers.wait_until_evicted(&[SEGMENT]);
-    node
-}
-
-/// The altered chunk has other, intact records, which no download returns.
-#[test]
-fn the_bytes_of_an_object_that_padding_replaces_are_kept() {
-    let tiers = Tiers::with_history();
-    let mut expected = fs::read(tiers.get_object_path(SEGMENT)).unwrap();
-    expected[1000..1007].copy_from_slice(b"altered");
-    let _node = pad_altered_object(&tiers);
-    let mut entries = fs::read_dir(tiers.get_data_path("damaged")).into_iter().flatten();
-    assert!(entries.any(|entry| fs::read(entry.unwrap().path()).unwrap() == expected));
-}
-
-#[test]
-fn known_issue_a_node_asks_its_peers_for_padded_blocks_that_it_has_archived() {
-    let tiers = Tiers::with_history();
-    let node = pad_altered_object(&tiers);
-    let blocks = node.storage.ledger.list_replaceable_padding().unwrap();
-    nuvale_test_support::expect_failure(!blocks.is_empty());
 }
