@@ -22,7 +22,7 @@ node's own map and the signed ranges. No peer and no timer enters it.
 | What commits the blocks whose certificates are lost? | A new kind of certificate; the loss's `before` | `before`. A certificate would have to verify inside a replay that knows only earlier epochs than its signers'. The log keeps those blocks as uncommitted, each start commits them again, and no index snapshot covers them. The log format is unchanged |
 | Which boundary qualifies? | Only more than `t` equal reports; only certificates; also a consistency proof | Also a proof. Nodes have different segment boundaries, so each end of a common gap usually has one reporter, and equal reports alone would widen most losses by a segment. A proof fixes positions but not headers, so the blocks next to such a boundary get no time |
 | How do several losses combine? | The newest replaces the others; their union | The union. It needs no order, and an older file cannot undo a newer one. Its cost: after a backup has restored blocks, a copy without them still counts as complete, and only the operators' checks compare copies |
-| What does a survivor do with its damage? | Stop counting it; wipe the node; pad each block | Pad. Uncounted damage would still fail backups, audits and uploads, and would fill the repair queue. Padding has the block's extent, so the index stays valid and a restored block fits again |
+| What does a survivor do with its damage? | Stop counting it; pad each block; continue its replay at `resume`; wipe the node | Wipe. Padding was built and [removed](#padding). A replay from `resume` would need the log split into parts, which a wipe and a join already do |
 | Who finds a snapshot within a restored backup? | Nodes, by a search; `declare-loss` | `declare-loss`. The first blocks of a gap spread by themselves. Later ones need a snapshot, which is exactly what no node can verify alone |
 
 The consistency proof of `before` has the hashes of the first subtrees of the gap, and the frontier of `resume` has the rest.
@@ -33,17 +33,7 @@ node could store the uncertified blocks, but could prove them to no client.
 
 - "A boundary that all nodes report equally is confirmed." After one loss, every node repeats its unconfirmed boundary, so a second
   declaration would confirm a false one. A report now says whether it attests a boundary. The exhaustive test has that mutation.
-- "A survivor can pad whatever is damaged locally." Its padded segment may replace an object that is damaged elsewhere and has the
-  block. It reads that extent from the archive first.
-- "A padded segment is archived like any other." The archiver looks for the header of each indexed block in an object, took the padded one for another
-  backup's, and uploaded it 67 times in 6 s. It now skips the padded rows.
 - "The challenge can skip a node's own gaps." Nodes that hold different parts of a loss then give different digests. All skip the signed positions.
-- "Padding destroys nothing, because the damaged bytes are saved." A read fills an unreadable page with `ff`, and a download skips a whole 64 KiB
-  chunk, so neither gave the real bytes. A transient `EIO` on the only holder of restored blocks erased 63 entries in a test. Now no padding, and no repair of a
-  neighbor, writes an unreadable page with a lost block, and the raw object is saved before an upload replaces it. The cost: a permanently bad sector needs
-  an operator's copy of the file. Keeping the old inode by a hard link would avoid that, but the last segment is open for appends.
-- "A padded block stays padded until a peer sends it." An operator can put the file back. The node then served 36 entries that it reported as lost, which
-  is the only input of the wipe's comparison. A start, each check of a segment and a timer now read the record again.
 - "An audit meets a loss at its first block." A loss has all blocks of a damaged object, and a survivor keeps the intact ones, so its log was called invalid. The
   audit now skips on the replay's error for an absent record, anywhere in the range, and on no other finding.
 - "Both sides of a gap are certified, so they are one ledger." A fork before the gap passed as valid entries. The audit now compares the signed `before`.
@@ -54,7 +44,27 @@ node could store the uncertified blocks, but could prove them to no client.
 `crates/recovery/tests/recovery/lost_boundaries.rs` runs the real selection on 819,200 cases: two honest reports and a false one,
 every set of three missing blocks each, and every pair of 20 claims of the false report. Each of five mutations has a violation.
 
-## Open
+## Padding
 
-A survivor rebuilds an index page by a replay, which cannot pass padding: the rows of each stream link to lost rows. A node that has copied the
-history around the loss has no such limit, because each of its parts starts at a snapshot. Splitting the survivor's log at `resume` would remove it.
+Commits `ab09448e` to `373ab5dd` replaced each damaged lost block with a padding record of the same length, so that a survivor counted as a copy
+and could archive. The guess was that an intact segment is a usable one. Each of these findings needed another rule:
+
+| Finding | Kind |
+|---|---|
+| A read fills an unreadable page with `ff`, so a transient `EIO` on the only holder of restored blocks erased 63 entries | Loss |
+| A download skips a whole 64 KiB chunk, so the padded upload destroyed that chunk's intact records | Loss |
+| After a file was put back, the node served 36 entries that it reported as lost, which a wipe trusts | Loss |
+| A replay ends at padding, because the rows of each stream link to lost rows. So a node that counted as a copy could not rebuild its index, and no backup of it gave a recovery report | Loss |
+| Archived padding was never fetched again, and one padded object was uploaded 67 times in 6 s | Stall |
+| An audit without the loss file called the log invalid | Wrong answer |
+
+So padding is gone, and the damage stays damage, as in 0.7.0. The cost is one wipe per such node, and `f + 1` other copies before it.
+
+**What the wipe needs.** It is refused if the other copies lack a position that the node may hold, so the node must report its damaged lost blocks as gaps.
+The repair queue cannot supply them: it has 65,536 blocks, the archiver makes only four damaged objects local, and it includes transient failures.
+A node with known damage therefore reads the signed ranges again and again, in both tiers, for 100 ms of each 500. The result is only in memory, and has no block with an unreadable page.
+
+**Unreadable pages.** The first guard consulted the signed losses, which a start has not read yet, and which a restored node may get only from a peer.
+Now no repair of other records writes an unreadable page with any committed block. Only the repair of a block consults the losses, because two
+blocks in one bad page would otherwise wait for each other. A start was a third writer: it ended the log after the page, and its second replay then found no committed block there.
+It now keeps the file itself, by a hard link, and continues on a copy. Checking only the removed bytes for such a page was not enough.

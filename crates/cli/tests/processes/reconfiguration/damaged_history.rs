@@ -280,6 +280,13 @@ fn requires_wipe(status: &NodeStatus) -> bool {
     status.cause.as_ref().is_some_and(|cause| format!("{cause:?}").contains("run `nuvale wipe`"))
 }
 
+async fn wipe_survivor(cluster: &mut TestCluster, node_id: NodeId) {
+    invoke_wipe(cluster, node_id, "60s").run().await.expect_exit_code(0);
+    assert_eq!(cluster.wait_for_exit().await.node_id, node_id);
+    cluster.start_and_wait().await;
+    wait_for_status(cluster, node_id, lacks_only_one_entry).await;
+}
+
 #[tokio::test]
 async fn a_survivor_with_lost_blocks_counts_as_a_copy_only_after_its_wipe() {
     let mut cluster = start_with_entries(&["before", DAMAGED_PAYLOAD, "after"]).await;
@@ -296,10 +303,7 @@ async fn a_survivor_with_lost_blocks_counts_as_a_copy_only_after_its_wipe() {
     // Only node 5 would remain as a copy.
     invoke_wipe(&cluster, NodeId(4), "5s").expect_error(1, "hold 1 independent copies").await;
     for node_id in [0, 1].map(NodeId) {
-        invoke_wipe(&cluster, node_id, "60s").run().await.expect_exit_code(0);
-        assert_eq!(cluster.wait_for_exit().await.node_id, node_id);
-        cluster.start_and_wait().await;
-        wait_for_status(&cluster, node_id, lacks_only_one_entry).await;
+        wipe_survivor(&mut cluster, node_id).await;
     }
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
     cluster.run_as_operator("status --verify").await;
@@ -310,6 +314,34 @@ async fn a_survivor_with_lost_blocks_counts_as_a_copy_only_after_its_wipe() {
     fs::remove_file(cluster.resolve_path("0.report")).unwrap();
     let export = cluster.invoke_as_operator(&format_export(NodeId(0)));
     export.expect_error(0, "epoch 1, 20").await;
+}
+
+#[tokio::test]
+async fn standby_nodes_permit_the_wipe_if_a_lost_block_is_damaged_on_every_node() {
+    let mut cluster = start_with_entries(&["before", DAMAGED_PAYLOAD, "after"]).await;
+    let node_ids = [0, 1, 2, 3].map(NodeId);
+    cluster.stop_nodes(&node_ids).await.unwrap();
+    for node_id in node_ids {
+        let data_directory = cluster.get_state_path(node_id, StatePart::Data);
+        write_index_snapshot(&cluster, node_id);
+        let path = data_directory.join("log/0000000000.segment");
+        let file = File::options().write(true).open(path).unwrap();
+        for range in list_block_ranges(&data_directory, DAMAGED_PAYLOAD) {
+            file.write_all_at(&vec![0xff; range.len()], range.start as u64).unwrap();
+        }
+    }
+    cluster.start_and_wait().await;
+    declare_loss(&mut cluster, &[0, 1, 2, 3]).await;
+    invoke_wipe(&cluster, NodeId(0), "5s").expect_error(1, "hold 0 independent copies").await;
+    cluster.start_standby_nodes(&[4, 5]).await;
+    for node_id in [4, 5].map(NodeId) {
+        let is_complete =
+            |it: &NodeStatus| it.lost_entry_count == 1 && it.missing_entry_count.is_none();
+        wait_for_status(&cluster, node_id, is_complete).await;
+    }
+    wait_for_status(&cluster, NodeId(0), requires_wipe).await;
+    wipe_survivor(&mut cluster, NodeId(0)).await;
+    assert_entries_around_loss(&cluster).await;
 }
 
 /// The loss has two blocks, of which only the survivors can read the second.
