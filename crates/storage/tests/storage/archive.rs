@@ -6,6 +6,7 @@ mod concurrent_readers;
 mod copies;
 mod discovery;
 mod foreign_objects;
+mod format_versions;
 mod identity;
 mod known_issues;
 mod local_damage;

@@ -14,7 +14,8 @@ use nuvale_storage::{
 use nuvale_types::fixtures::{build_committee, sign_configuration_record};
 use nuvale_types::merkle::Frontier;
 use nuvale_types::{
-    Committee, ControlRecord, Digest, Entry, Epoch, Height, MemberId, Position, StreamId, StreamKey,
+    Committee, ControlRecord, Digest, Entry, Epoch, FormatVersion, Height, MemberId, Position,
+    StreamId, StreamKey,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -167,9 +168,15 @@ impl History {
     }
 
     pub fn end_epoch(&mut self) {
+        self.end_epoch_with_version(self.builder.state.committee().format_version());
+    }
+
+    /// The next epoch has `format_version`.
+    pub fn end_epoch_with_version(&mut self, format_version: FormatVersion) {
         let committee = self.builder.state.committee();
-        let record =
-            Arc::new(sign_configuration_record(committee, committee.configuration().clone()));
+        let mut configuration = committee.configuration().clone();
+        configuration.format_version = format_version;
+        let record = Arc::new(sign_configuration_record(committee, configuration));
         let submission = self.builder.sign_next_submission(build_stream(0, 0), &["last"]);
         let batch = self
             .builder
