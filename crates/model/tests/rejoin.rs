@@ -5,9 +5,10 @@ use std::fmt::Debug;
 use std::hash::Hash;
 
 use nuvale_model::rejoin::{
-    EpochMutation, EpochScope, NO_CONFLICT, NO_FALSE_LOSS, NO_FORGOTTEN_EPOCH, NO_STALE_READ,
-    NO_UNDETECTED_ROLLBACK, READY_NODE_CAN_REPORT, RollbackMutation, RollbackScope,
-    ServingMutation, ServingScope, SigningMutation, SigningScope,
+    EpochMutation, EpochScope, LaterEpochMutation, LaterEpochScope, NO_CONFLICT, NO_FALSE_LOSS,
+    NO_FORGOTTEN_EPOCH, NO_IGNORED_REPLY, NO_STALE_READ, NO_UNDETECTED_ROLLBACK,
+    READY_NODE_CAN_REPORT, RollbackMutation, RollbackScope, ServingMutation, ServingScope,
+    SigningMutation, SigningScope,
 };
 use nuvale_types::Quorums;
 use stateright::{Checker, HasDiscoveries, Model};
@@ -111,6 +112,25 @@ fn each_rollback_mutation_misses_a_rollback_or_invents_one() {
         (CompareEndedEpochs, NO_FALSE_LOSS),
     ] {
         let checker = run_checker(RollbackScope { mutation: Some(mutation) });
+        println!("{:?}", checker.assert_any_discovery(property).into_actions());
+    }
+}
+
+#[test]
+fn a_log_that_lacks_an_epoch_neither_hides_a_rollback_nor_invents_one() {
+    run_checker(LaterEpochScope { mutation: None }).assert_properties();
+}
+
+#[test]
+fn each_later_epoch_mutation_misses_a_rollback_or_invents_one() {
+    use LaterEpochMutation::*;
+    for (mutation, property) in [
+        (ReplaceShownStatement, NO_IGNORED_REPLY),
+        (CompareCurrentEpochOnly, NO_UNDETECTED_ROLLBACK),
+        (IgnoreCounterEpoch, NO_FALSE_LOSS),
+    ] {
+        // A mutation may violate another property first.
+        let checker = LaterEpochScope { mutation: Some(mutation) }.checker().spawn_bfs().join();
         println!("{:?}", checker.assert_any_discovery(property).into_actions());
     }
 }

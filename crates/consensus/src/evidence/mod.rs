@@ -97,6 +97,8 @@ pub(crate) struct Witness {
     last_round_at: Timestamp,
     /// R2: the last of each kind that this node's enclave has signed since the previous request.
     own_statements: BTreeMap<StatementKind, (Epoch, SignedStatement)>,
+    /// R2: of the last such statement or, before the first, the highest epoch of a stored one that the log lacks.
+    signed_epoch: Epoch,
     events: VecDeque<WitnessEvent>,
 }
 
@@ -129,6 +131,7 @@ impl Witness {
             last_commit_at: Timestamp::ZERO,
             last_round_at: Timestamp::ZERO,
             own_statements: BTreeMap::new(),
+            signed_epoch: Epoch(0),
             events: VecDeque::new(),
         }
     }
@@ -291,6 +294,11 @@ impl Witness {
     pub fn record_own_statement(&mut self, epoch: Epoch, signed: SignedStatement) {
         self.newest.record_verified(epoch, signed);
         self.own_statements.insert(get_kind(&signed.statement), (epoch, signed));
+        self.signed_epoch = epoch;
+    }
+
+    pub fn get_signed_epoch(&self) -> Epoch {
+        self.signed_epoch
     }
 
     /// Like [`Witness::record_verified`], for each vote.
@@ -335,6 +343,7 @@ impl Witness {
         // As verified ones, they would replace all that peers show of the current epoch.
         for (epoch, signed) in response.later_own_statements {
             self.newest.record_claimed(epoch, signed, (View(0), Height(0)));
+            self.signed_epoch = self.signed_epoch.max(epoch);
         }
         let mut found = response.evidence;
         found.sort_by_key(|evidence| evidence.has_omitted_headers());

@@ -31,6 +31,8 @@ pub(crate) struct Context<'replica> {
     pub config: &'replica EpochConfig,
     pub view: View,
     pub counter: &'replica Counter,
+    /// R2: the epoch of the enclave's newest statement. The statement store outlasts a wipe of the log.
+    pub signed_epoch: Epoch,
     pub peers: &'replica ConnectedPeers,
     pub committed_height: Height,
     /// The highest height that is known to be committed.
@@ -349,12 +351,15 @@ impl Rejoin {
 
     /// R2. The host tracks only the view and the last vote of a counter that has moved.
     fn detect_lost_state(&mut self, context: &Context, statements: Vec<SignedStatement>) {
+        // The counter has no later epoch than the log, because the node has caught up.
+        let lacks_signed_epoch = context.signed_epoch > context.config.epoch();
         let lost_view = statements
             .iter()
             .map(|signed| &signed.statement)
             .filter(|statement| !self.has_signed || matches!(statement, Statement::Vote(_)))
             .filter(|statement| is_beyond_counter(statement, context))
             .map(Statement::view)
+            .chain(lacks_signed_epoch.then_some(View(0)))
             .max();
         if lost_view.is_some() && self.lost_view.is_none() {
             tracing::warn!("the enclave's counter is older than its signatures: it has lost state");

@@ -33,6 +33,7 @@ struct Surroundings {
     environment: Environment,
     view: View,
     counter: Counter,
+    signed_epoch: Epoch,
     own_statements: Vec<SignedStatement>,
 }
 
@@ -43,6 +44,7 @@ impl Surroundings {
             config: &self.config,
             view: self.view,
             counter: &self.counter,
+            signed_epoch: self.signed_epoch,
             peers: &self.environment.peers,
             committed_height: self.committed_height,
             certified_height: Height(1),
@@ -75,6 +77,7 @@ impl TestNode {
             environment,
             view: VIEW,
             counter: Counter { view: VIEW, last_vote: Some(last_vote), ..Counter::default() },
+            signed_epoch: Epoch(0),
             own_statements: Vec::new(),
             committed_height: Height(1),
             is_view_failing: false,
@@ -381,4 +384,32 @@ fn a_resumed_node_counts_as_voting_although_its_record_ends_no_view() {
     assert_eq!(node.get_state(), NodeState::Rejoining);
     let times = [Timestamp::ZERO, node.surroundings.environment.now()];
     assert_eq!(times.map(|time| node.rejoin.has_resumed_voting_by(time)), [false, true]);
+}
+
+#[test]
+fn a_stored_statement_of_a_later_epoch_is_lost_state_only_if_the_counter_lacks_that_epoch() {
+    for (counter_epoch, has_lost_state) in [(Epoch(0), true), (Epoch(1), false)] {
+        let mut node = TestNode::start(NODE_ID);
+        node.surroundings.counter.epoch = counter_epoch;
+        node.surroundings.signed_epoch = Epoch(1);
+        (1..6).for_each(|peer| node.deliver_reply(NodeId(peer), VIEW, true));
+        node.advance(node.get_rejoin_timeout());
+        assert_eq!(node.find_lowest_signing_view(), None);
+        assert_eq!(node.rejoin.has_detected_lost_state(), has_lost_state);
+    }
+}
+
+/// A recovery has dropped the later epoch, so the ledger never reaches it.
+#[test]
+fn lost_state_from_a_statement_of_a_later_epoch_is_cleared_by_a_vote() {
+    let mut node = TestNode::start(NODE_ID);
+    node.surroundings.signed_epoch = Epoch(1);
+    (1..6).for_each(|peer| node.deliver_reply(NodeId(peer), VIEW, false));
+    assert!(node.rejoin.has_detected_lost_state());
+    node.commit_own_record();
+    node.advance(Duration::ZERO);
+    assert_eq!(node.find_lowest_signing_view(), Some(VIEW.next().0));
+    node.sign_vote(VIEW.next());
+    node.advance(Duration::ZERO);
+    assert!(!node.rejoin.has_detected_lost_state() && node.rejoin.may_report());
 }

@@ -24,6 +24,7 @@ impl Replica {
             config: &self.config,
             view: self.core.view(),
             counter: self.core.counter(),
+            signed_epoch: self.witness.get_signed_epoch(),
             peers: &self.environment.peers,
             committed_height: chain.committed_height(),
             certified_height: chain.get_certified_height(),

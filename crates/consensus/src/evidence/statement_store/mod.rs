@@ -107,6 +107,8 @@ pub fn load_statement_store(store: &mut dyn OrderedMap, epochs: &EpochChain) -> 
     (response.verified_statements, response.later_own_statements) = own_statements
         .map(|(_, it): (_, (Epoch, SignedStatement))| it)
         .partition(|(epoch, _)| *epoch <= committee.epoch());
+    // A recovery may have dropped the statement's epoch, and reused its number with another key.
+    response.verified_statements.retain(|(epoch, signed)| is_valid(epochs, *epoch, signed));
     for node in &committee.configuration().nodes {
         for kind in StatementKind::ALL {
             let keys =
@@ -140,7 +142,7 @@ pub fn handle_store_request(
     } = request;
     let mut tables = Tables(store);
     for (epoch, signed) in own_statements {
-        store_own_statement(&mut tables, epoch, signed);
+        store_own_statement(&mut tables, &epochs, epoch, signed);
     }
     let mut store = StatementStore {
         response: build_empty_response(&tables),
@@ -168,11 +170,27 @@ pub fn handle_store_request(
 }
 
 /// R2: the next start compares the counter with it.
-fn store_own_statement(tables: &mut Tables, epoch: Epoch, signed: SignedStatement) {
-    let kind = get_kind(&signed.statement);
-    let key = Key::new(Table::OwnStatements, &[signed.node_id.0.into(), kind as u64]);
-    let get_rank = |(epoch, signed): (Epoch, SignedStatement)| (epoch, get_slot(&signed.statement));
-    if tables.get_value(&key).map(get_rank) < Some(get_rank((epoch, signed))) {
+fn store_own_statement(
+    tables: &mut Tables,
+    epochs: &EpochChain,
+    epoch: Epoch,
+    signed: SignedStatement,
+) {
+    let get_key = |kind| Key::new(Table::OwnStatements, &[signed.node_id.0.into(), kind as u64]);
+    // The node signs before a stored statement's epoch only if a recovery has dropped that epoch.
+    for key in StatementKind::ALL.map(get_key) {
+        let stored = tables.get_value::<(Epoch, SignedStatement)>(&key);
+        if stored.is_some_and(|(stored_epoch, _)| stored_epoch > epochs.current().epoch()) {
+            tables.remove_value(&key);
+        }
+    }
+    let key = get_key(get_kind(&signed.statement));
+    let is_superseded =
+        tables.get_value(&key).is_some_and(|(stored_epoch, stored): (Epoch, SignedStatement)| {
+            (stored_epoch, get_slot(&stored.statement)) >= (epoch, get_slot(&signed.statement))
+                && is_valid(epochs, stored_epoch, &stored)
+        });
+    if !is_superseded {
         tables.insert_value(&key, &(epoch, signed));
     }
 }

@@ -315,7 +315,41 @@ fn an_own_statement_of_a_later_epoch_hides_none_of_the_current_one() {
     node.witness.record_own_statement(Epoch(1), signed);
     node.store_statements();
     node.restart();
+    assert_eq!(node.witness.get_signed_epoch(), Epoch(1));
     let vote = node.sign_statement(Statement::Vote(node.get_committed_id(5)));
     node.witness.record_verified(Epoch(0), vote);
     assert_eq!(node.list_newest(), [vote.statement]);
+}
+
+/// A recovery has dropped the statement's epoch and reuses its number. A wipe keeps the store.
+#[test]
+fn an_own_statement_with_a_replaced_key_is_not_compared_with_the_counter() {
+    let mut node = Node::new(5);
+    let signed = node.sign_statement(Statement::Vote(invent_block(1000, 1)));
+    let signed = SignedStatement { signature: INVALID_SIGNATURE, ..signed };
+    node.witness.record_own_statement(Epoch(0), signed);
+    node.store_statements();
+    node.restart();
+    assert_eq!(node.list_newest(), []);
+}
+
+#[test]
+fn own_statements_of_a_dropped_epoch_are_replaced_by_the_next_one() {
+    for dropped_epoch in [Epoch(0), Epoch(1)] {
+        let mut node = Node::new(5);
+        let report = Statement::Report { view: View(1000), last_vote: None };
+        for statement in [report, Statement::Vote(invent_block(1000, 1))] {
+            let signed = node.sign_statement(statement);
+            let signed = SignedStatement { signature: INVALID_SIGNATURE, ..signed };
+            node.witness.record_own_statement(dropped_epoch, signed);
+        }
+        node.store_statements();
+        node.restart();
+        let vote = node.sign_statement(Statement::Vote(node.get_committed_id(5)));
+        node.witness.record_own_statement(Epoch(0), vote);
+        node.store_statements();
+        node.restart();
+        assert_eq!(node.list_newest(), [vote.statement], "{dropped_epoch}");
+        assert_eq!(node.witness.get_signed_epoch(), Epoch(0));
+    }
 }
