@@ -25,3 +25,9 @@ Neither option covers the last second before a crash. The store can also be dela
 
 **Tests.** `a_node_with_an_old_counter_and_a_current_log_is_not_named` fails without the stored statements. `RollbackScope` in the model has 630,216 states, and each of its five
 mutations fails. `assumption_a_counter_rollback_directly_after_a_crash_names_no_node` is expected to fail.
+
+**A log that lacks an epoch.** A wipe keeps the store, so its statement can be of a later epoch than the log. It first replaced all that peers showed of the log's epoch.
+Keeping both was not enough: the store has one statement per kind, so the later one had also replaced the store's own of that epoch, and was itself never compared.
+It now counts as lost state unless the counter has its epoch. Waiting for that epoch instead was rejected, because a recovery can drop it.
+A dropped epoch's statement was also compared without a signature check, which raised the view bound at every start. It is now verified, and replaced by the next one.
+`LaterEpochScope` has 23,681 states, and its three mutations fail. Two are the earlier rules. It does not model dropped epochs, which unit tests cover.
