@@ -9,4 +9,4 @@
 **Not fixed.** The node now logs the cause and the remedy. Two options were rejected from reading. Refusing the start would make the backup useless where it has the only copy of earlier blocks.
 Truncating the log at the recovery would also discard acknowledged entries after a false confirmation, and would have to rewrite archived segments.
 
-**Test:** `a_backup_with_voided_blocks_without_entries_restores_a_complete_copy` is expected to fail.
+**Since then:** the node refuses to start ([unproved-tail.md](unproved-tail.md#a-restored-log-with-a-replaced-block)).

@@ -80,6 +80,27 @@ blocks and checked only the size of a receipt, so the dropped receipt and one fo
 also the mark. Continuing in the known epoch would keep clients' proofs valid, but no report has its stream heads, so a member could append a second entry with one sequence number.
 The plan now drops the known epochs with the mark. A header does not name its configuration, so the new epoch must share no node key with them.
 
+### The exhaustive check of both rules
+
+`dropped_receipts` runs the real planner and verifier on 2,640 pairs of a logged and a committed chain. The written argument had three gaps:
+
+| Gap | Count before the fix | Fix |
+|---|---|---|
+| A plan completed a pending change that had never committed. Its empty epoch had the number and the keys of a dropped one, so a dropped certificate of its starting size verified | 356 certificates and 1,676 cutoffs in the 2,160 cases without machine images | An epoch without a proposed block also gets the check of the previous tail. This works when nobody knows of the dropped epoch |
+| The same with a known epoch and enough survivors: the record fixed the keys, and the key check refused them | No plan was possible | The known proof shows that the record never committed, so the plan drops its block. The key check then has no exception |
+| A cutoff at the certified size verified, and declared a kept entry late that its signers had never committed | 432 cutoffs | A cutoff also needs its next leaf to be certified |
+
+The independent verifier, like the format's description, rejected every recovery that completes a pending change, because that block adds no leaf.
+
+The recovered chain has no key of a dropped epoch, so its signatures equal forged ones. Listing the dropped configurations in the proof would change its encoding, and would miss
+the epochs that operators do not know. The error keeps its cause, and adds the signed loss as a possible explanation.
+
+### A restored log with a replaced block
+
+The start compared only heights. A backup with another block below the plan's height adopted a snapshot, voted, and kept the dropped entry in a history that never became complete.
+The start now compares digests, from the signed header down through the plan's blocks. It also checks each part of the history, because a node that learns of the recovery from its peers
+adopts a snapshot before its next start. Without the plan's blocks, it refuses a commit in the uncertified tail, and `recovery install` decides that.
+
 ### A machine that is restored with its counter
 
 Its state equals that of a machine that stopped earlier, so only a later signature of that node in other hands shows it. `plan` already read each report's newest

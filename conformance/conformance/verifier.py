@@ -100,7 +100,7 @@ class Verifier:
             end = self.epochs[number + 1].genesis_checkpoint
             is_inside = checkpoint["size"] < end["size"] or checkpoint == end
             require(is_inside, f"{checkpoint} is beyond its epoch's end, {end}")
-            verify_kept_checkpoint(checkpoint, header)
+            self._verify_kept_checkpoint(checkpoint, number, checkpoint["size"] + 1)
             is_closed = header["view"] == 0 or time_ms <= header["timestamp_ms"]
             require(is_closed, f"cutoff is after the end of epoch {number}")
 
@@ -115,7 +115,7 @@ class Verifier:
         elif checkpoint != (end := self.epochs[header["epoch"] + 1].genesis_checkpoint):
             is_inside = header["view"] > 0 and checkpoint["size"] < end["size"]
             require(is_inside, f"{checkpoint} is not before its epoch's end, {end}")
-            verify_kept_checkpoint(checkpoint, self._end_headers[header["epoch"]])
+            self._verify_kept_checkpoint(checkpoint, header["epoch"], checkpoint["size"])
         return checkpoint
 
     def verify_evidence(self, evidence: Json, following: Iterator[Json]) -> None:
@@ -177,6 +177,17 @@ class Verifier:
             self.epochs.append(next_epoch)
             self._end_headers[number] = certificate["header"]
         require(self.epochs[number + 1] == next_epoch, f"epoch {number} has two different ends")
+
+    def _verify_kept_checkpoint(self, checkpoint: Json, number: int, required_size: int) -> None:
+        """A recovery header's `timestamp_ms` counts the last entries, which may replace others."""
+        header = self._end_headers[number]
+        parent = header["prepared"]["checkpoint"]
+        if header["view"] > 0 or checkpoint in (parent, header["checkpoint"]):
+            return
+        is_certified = required_size <= parent["size"] - header["timestamp_ms"]
+        require(is_certified, f"{checkpoint} is in an unproved tail")
+        if number > 0 and header["prepared"]["height"] == 0:
+            self._verify_kept_checkpoint(checkpoint, number - 1, required_size)
 
     def _get_epoch(self, number: int) -> Epoch:
         require(0 <= number < len(self.epochs), f"no proof leads to epoch {number}")
@@ -260,15 +271,8 @@ def verify_recovery_header(header: Json, record: Json) -> None:
     for name, value in expected.items():
         require(header[name] == value, f"the recovery header's {name} is not {value}")
     size = prepared["checkpoint"]["size"] + 1
-    require(header["checkpoint"]["size"] == size, f"the recovery header's size is not {size}")
-
-
-def verify_kept_checkpoint(checkpoint: Json, end_header: Json) -> None:
-    """A recovery header's `timestamp_ms` counts the last entries, which may replace others."""
-    parent = end_header["prepared"]["checkpoint"]
-    if end_header["view"] == 0 and checkpoint not in (parent, end_header["checkpoint"]):
-        is_certified = checkpoint["size"] <= parent["size"] - end_header["timestamp_ms"]
-        require(is_certified, f"{checkpoint} is in an unproved tail")
+    is_next = header["checkpoint"]["size"] == size or header["checkpoint"] == prepared["checkpoint"]
+    require(is_next, f"the recovery header has neither size {size} nor its parent's checkpoint")
 
 
 def verify_fork(first: Json, second: Json, headers: list[Json], following: Iterator[Json]) -> None:

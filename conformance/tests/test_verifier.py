@@ -166,6 +166,29 @@ def test_published_vector_verifies_only_unaltered(name: str) -> None:
         assert_only_original_verifies(verifier, vectors[name])
 
 
+@pytest.mark.parametrize("case_index", [0, 1])
+def test_an_unproved_tail_refuses_what_the_ledger_refuses(case_index: int) -> None:
+    path = REPOSITORY / "crates/recovery/tests/unproved_tails.json"
+    case = json.loads(path.read_text())[case_index]
+    verifier = Verifier(case["configuration"])
+    assert case["epoch_proofs"][0]["certificate"]["header"]["timestamp_ms"] == 2
+    for altered in alter_each_value(case["epoch_proofs"][0]):
+        with pytest.raises((InvalidError, ValueError)):
+            verifier.verify_epoch_proofs({"epoch_proofs": [altered]})
+    verifier.verify_epoch_proofs(case)
+    for name, verify in [
+        ("certificates", verifier.verify_certificate),
+        ("cutoffs", verifier.verify_cutoff),
+    ]:
+        assert {is_valid for _, is_valid in case[name]} == {True, False}
+        for document, is_valid in case[name]:
+            if is_valid:
+                verify(document)
+            else:
+                with pytest.raises(InvalidError, match=r"unproved tail|its epoch"):
+                    verify(document)
+
+
 def test_linking_headers_may_follow_their_evidence_from_the_highest_down() -> None:
     vectors = json.loads((REPOSITORY / "crates/types/tests/vectors.json").read_text())
     evidence = vectors["evidence"]

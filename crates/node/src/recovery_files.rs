@@ -9,7 +9,7 @@ use nuvale_api::epoch_file::{
     extend_from_file, get_planned_snapshot_file, get_recovery_block_file,
 };
 use nuvale_api::files::{FileError, FileErrorCause, check_exists, read_json_file};
-use nuvale_execution::{FullBlock, SnapshotId};
+use nuvale_execution::{CommittedState, FullBlock, SnapshotId};
 use nuvale_types::encoding::decode;
 use nuvale_types::{Committee, Epoch, EpochChain, Height, PlannedSnapshot};
 
@@ -39,10 +39,37 @@ pub fn load_received_epochs(epochs: &mut EpochChain, data_directory: &Path) -> a
     }
 }
 
-/// C5: whether a recovery has ended `epoch` below the proposed block at `height`.
-pub fn is_block_voided(epochs: &EpochChain, (epoch, height): (Epoch, Height)) -> bool {
-    let proof = epochs.find_recovery_proof(epoch);
-    proof.is_some_and(|proof| height > proof.certificate.header.prepared.height)
+/// C6: fails unless the recovery of the epoch of `state`, if any, has kept the block that `state` has committed.
+pub fn check_commit_is_kept(
+    cluster_file: &Path,
+    epochs: &EpochChain,
+    state: &CommittedState,
+) -> anyhow::Result<()> {
+    let (epoch, tip) = (state.committee().epoch(), state.tip());
+    let Some(proof) = epochs.find_recovery_proof(epoch) else { return Ok(()) };
+    let (end, height) = (&proof.certificate.header, tip.height);
+    // Only the digests that lead to the signed header are authenticated.
+    let (mut kept_height, mut kept_digest) = (end.prepared.height, end.prepared.digest);
+    if height < kept_height && epochs.find_unproved_tail(epoch).is_some() {
+        for block in read_carried_blocks(cluster_file, epochs, epoch)?.iter().rev() {
+            let header = &block.block.header;
+            if height < kept_height && header.compute_digest() == kept_digest {
+                (kept_height, kept_digest) = (Height(header.height.0 - 1), header.parent);
+            }
+        }
+    }
+    let advice = "keep that directory for the audit, and start the node with an earlier backup or an empty one";
+    anyhow::ensure!(
+        height < kept_height || tip.digest == kept_digest,
+        "it has committed block {height} of epoch {epoch}, which a recovery has dropped: {advice}"
+    );
+    anyhow::ensure!(
+        tip.digest == kept_digest
+            || epochs.check_unproved_tail(epoch, tip.checkpoint, tip.checkpoint.size).is_ok(),
+        "it has committed block {height} of epoch {epoch}, which a recovery may have dropped: run \
+         `nuvale recovery install` with that plan, whose blocks decide it; or {advice}"
+    );
+    Ok(())
 }
 
 /// Reads the blocks that `nuvale recovery install` saved for `logged_epoch` and later epochs.
@@ -83,4 +110,74 @@ pub fn read_planned_snapshot_id(
     };
     let describe = || format!("cannot load {path:?}; run `nuvale recovery install` again");
     check_exists(&path)?.then(read_id).transpose().with_context(describe)
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_execution::fixtures::{Branch, ChainBuilder};
+    use nuvale_test_support::expect_failure;
+    use nuvale_types::encoding::encode;
+    use nuvale_types::fixtures::{build_committee, derive_operator_key, sign_configuration_record};
+    use nuvale_types::{ControlRecord, OperatorId, RecoveryPlan};
+
+    use super::*;
+
+    /// Whether each state passes: those after one certified and two uncertified entries, and then those after
+    /// a dropped entry, two dropped empty blocks, and one.
+    fn check_states(is_plan_installed: bool) -> [bool; 6] {
+        let committee = build_committee(4, 1);
+        let (mut builder, mut blocks) = (ChainBuilder::new(committee.clone()), Vec::new());
+        let [first, second, third] = ["first", "second", "third"].map(|payload| {
+            blocks.push(
+                builder.commit_entries(Branch::STREAM, &[payload]).blocks[0].full_block.clone(),
+            );
+            builder.clone()
+        });
+        let [mut with_entry, mut without_entry] = [first.clone(), first.clone()];
+        with_entry.commit_entries(Branch::STREAM, &["dropped"]);
+        without_entry.commit_batches(Vec::new());
+        let mut at_plan_height = without_entry.clone();
+        at_plan_height.commit_batches(Vec::new());
+
+        let record = sign_configuration_record(&committee, committee.configuration().clone());
+        let batch =
+            builder.build_batch(Vec::new(), vec![ControlRecord::Configuration(record.into())]);
+        let execution = builder.state.execute(&[], &[batch]);
+        let seal = execution.seal.unwrap();
+        let (record, inclusion_proof) = (seal.record.clone(), seal.inclusion_proof.clone());
+        let mut plan = RecoveryPlan::new(
+            &committee,
+            builder.state.tip(),
+            record,
+            inclusion_proof,
+            execution.checkpoint,
+        );
+        plan.mark_unproved_tail();
+        plan.set_certified_size(1);
+        let signatures =
+            [0, 1, 2].map(OperatorId).map(|id| plan.sign(id, &derive_operator_key(id)));
+        let mut epochs = builder.state.epochs().clone();
+        epochs.extend(plan.build_proof(&committee, &signatures).unwrap().into()).unwrap();
+
+        let directory = tempfile::tempdir().unwrap();
+        let cluster_file = directory.path().join("cluster.toml");
+        if is_plan_installed {
+            let bytes = encode(&blocks[1..].to_vec());
+            std::fs::write(get_recovery_block_file(&cluster_file, Epoch(0)), bytes).unwrap();
+        }
+        [first, second, third, with_entry, at_plan_height, without_entry]
+            .map(|it| check_commit_is_kept(&cluster_file, &epochs, &it.state).is_ok())
+    }
+
+    #[test]
+    fn the_blocks_of_a_plan_decide_a_commit_in_its_uncertified_tail() {
+        assert_eq!(check_states(true), [true, true, true, false, false, false]);
+        assert_eq!(check_states(false)[..5], [true, false, true, false, false]);
+    }
+
+    /// A known issue of the README.
+    #[test]
+    fn a_dropped_block_without_entries_is_refused_without_the_blocks_of_the_plan() {
+        expect_failure(!check_states(false)[5]);
+    }
 }

@@ -25,7 +25,7 @@ use crate::health::{SharedHealth, StartStep};
 use crate::identity::{IdentityCheck, MismatchError};
 use crate::listener::{bind_listener, derive_listen_address};
 use crate::membership::find_outgoing_committee;
-use crate::recovery_files::{is_block_voided, load_received_epochs};
+use crate::recovery_files::{check_commit_is_kept, load_received_epochs};
 use crate::settings::NodeSettings;
 
 const ENCLAVE_START_TIMEOUT: Duration = Duration::from_secs(30);
@@ -104,13 +104,13 @@ impl Resources {
         let mut saved_proofs = options.known_epochs.proofs().iter();
         (saved_proofs.try_for_each(|proof| epochs.extend(proof.clone())))
             .context("cluster.epochs.json conflicts with the epochs in the data directory")?;
-        let (epoch, height) = storage.recovered.state.get_epoch_and_height();
-        anyhow::ensure!(
-            !is_block_voided(&epochs, (epoch, height)),
-            "the log in {:?} has committed block {height} of epoch {epoch}, which a recovery has dropped: \
-             keep that directory for the audit, and start the node with an earlier backup or an empty one",
-            options.data_directory
-        );
+        // A part of the history is a prefix of the next part, unless its epoch has ended in between.
+        let history = storage.history.iter();
+        let history = history.filter(|it| it.state().committee().epoch() < it.target().epoch);
+        for state in history.map(|writer| writer.state()).chain([&storage.recovered.state]) {
+            check_commit_is_kept(&options.directory.get_cluster_file(), &epochs, state)
+                .with_context(|| format!("cannot use the log in {:?}", options.data_directory))?;
+        }
         // The log may show that the keys were replaced.
         options.build_check(&epochs).check_host_key(options.host_key.public_key())?;
 

@@ -77,6 +77,9 @@ pub fn plan_recovery(
     let mut known_epochs = options.known_epochs.clone();
     extend_epochs(&mut known_epochs, reports)?;
     let mut chain = survivors.rebuild_chain()?;
+    if has_superseded_record(&chain, &known_epochs) {
+        chain.drop_pending_record();
+    }
     let mut spare_count = survivors.count_spare_logs(chain.epochs().current());
     let mut causes = Vec::from_iter(chain.find_dropped_fork().cloned().map(UnprovedTail::Fork));
     let mut warnings =
@@ -116,10 +119,7 @@ pub fn plan_recovery(
     if let Some(epoch) = find_dropped_epoch(&recovery, &known_epochs) {
         causes.push(UnprovedTail::DroppedEpoch(epoch));
         check_acceptance(&causes, options)?;
-        // Otherwise the second plan ends `epoch` before any certificate.
-        if next_step != NextStep::PlanAgain {
-            check_dropped_keys(&known_epochs, epoch, &next)?;
-        }
+        check_dropped_keys(&known_epochs, epoch, &next)?;
     }
     if !causes.is_empty() {
         recovery.mark_unproved_tail();
@@ -156,6 +156,15 @@ pub fn plan_recovery(
         spare_report_count,
         next_step,
         warnings,
+    })
+}
+
+/// Whether the nodes have ended the epoch at another checkpoint, so that the chain's record never committed.
+fn has_superseded_record(chain: &RebuiltChain, known_epochs: &EpochChain) -> bool {
+    chain.find_pending_record().is_some_and(|record| {
+        let plan = chain.build_plan(record.change.configuration.clone());
+        known_epochs.find_recovery_proof(plan.header.epoch).is_none()
+            && find_dropped_epoch(&plan, known_epochs).is_some()
     })
 }
 

@@ -164,6 +164,11 @@ impl RebuiltChain {
         self.uncertified.first()?.execution.seal.as_ref().map(|seal| &seal.record)
     }
 
+    /// Ends the chain below the block of [`Self::find_pending_record`].
+    pub(crate) fn drop_pending_record(&mut self) {
+        self.uncertified.retain(|block| block.execution.seal.is_none());
+    }
+
     /// Commits the recovery block of `proof`, so that the next plan ends the following epoch at its
     /// genesis block. Returns false, and changes nothing, unless that block is a child of this chain's tip.
     ///

@@ -42,7 +42,12 @@ impl Cutoff {
         let Ok(next) = epochs.get_committee(epoch.next()) else { return Ok(()) };
         let end = next.genesis_block().checkpoint;
         let is_beyond_end = self.checkpoint.size >= end.size && self.checkpoint != end;
-        epochs.check_unproved_tail(epoch, self.checkpoint)?;
+        // A cutoff also states that the next leaf is not before its time.
+        epochs.check_unproved_tail(
+            epoch,
+            self.checkpoint,
+            self.checkpoint.size.saturating_add(1),
+        )?;
         let end_time = epochs.proofs()[epoch.0 as usize].certificate.get_time();
         if is_beyond_end || end_time.is_some_and(|end_time| self.time > end_time) {
             return Err(VerifyError::InvalidEpochChange(
@@ -101,7 +106,8 @@ impl CutoffProof {
             return Err(VerifyError::WrongSignatureCount { actual, required });
         }
         check_order(&self.signatures)?;
-        self.signatures.iter().try_for_each(|it| self.cutoff.verify_signature(committee, it))?;
+        (self.signatures.iter().try_for_each(|it| self.cutoff.verify_signature(committee, it)))
+            .map_err(|error| epochs.add_earlier_loss(self.epoch, error))?;
         self.cutoff.check_epoch_end(self.epoch, epochs).map(|()| self.cutoff)
     }
 

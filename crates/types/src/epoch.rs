@@ -10,8 +10,8 @@ use crate::leaf::hash_configuration_leaf;
 use crate::merkle::verify_inclusion;
 use crate::{
     BlockRef, Certificate, Checkpoint, Committee, Configuration, ConfigurationError, Digest,
-    Domain, Epoch, LedgerId, OperatorId, RecoveryPlan, Signature, SigningKey, VerifiedCertificate,
-    VerifyError,
+    Domain, Epoch, Height, LedgerId, OperatorId, PossiblyDroppedEpoch, RecoveryPlan, Signature,
+    SigningKey, VerifiedCertificate, VerifyError,
 };
 
 /// What operators sign.
@@ -248,7 +248,8 @@ impl EpochChain {
     ) -> Result<VerifiedCertificate, VerifyError> {
         let epoch = certificate.header.epoch;
         let committee = self.get_committee(epoch)?;
-        let verified = certificate.verify(committee)?;
+        let verified =
+            certificate.verify(committee).map_err(|error| self.add_earlier_loss(epoch, error))?;
         // C5: operators certify the end of an epoch and nothing else.
         if verified.header.is_recovery()
             && self.get_committee(epoch.next())?.genesis_block().checkpoint != verified.checkpoint()
@@ -259,17 +260,41 @@ impl EpochChain {
     }
 
     /// C6: fails if `checkpoint` of `epoch` ends in an unproved tail, where the epoch's proof shows only
-    /// two checkpoints to be in the ledger: those of the recovery block and of its parent.
-    pub(crate) fn check_unproved_tail(
+    /// two checkpoints to be in the ledger: those of the recovery block and of its parent. Any other
+    /// passes if the first `required_size` leaves are certified.
+    pub fn check_unproved_tail(
         &self,
         epoch: Epoch,
         checkpoint: Checkpoint,
+        required_size: u64,
     ) -> Result<(), VerifyError> {
         let Some(position) = self.find_unproved_tail(epoch) else { return Ok(()) };
         let end = &self.proofs[epoch.0 as usize].certificate.header;
-        let is_kept = checkpoint.size <= position
-            || [end.prepared.checkpoint, end.checkpoint].contains(&checkpoint);
-        is_kept.then_some(()).ok_or(VerifyError::LostTail { epoch, position })
+        if [end.prepared.checkpoint, end.checkpoint].contains(&checkpoint) {
+            return Ok(());
+        }
+        if required_size > position {
+            return Err(VerifyError::LostTail { epoch, position });
+        }
+        // An epoch without a proposed block may share its number and its keys with a dropped one.
+        let previous_epoch = epoch.0.checked_sub(1).filter(|_| end.prepared.height == Height(0));
+        previous_epoch
+            .map_or(Ok(()), |it| self.check_unproved_tail(Epoch(it), checkpoint, required_size))
+    }
+
+    /// C6: the newest unproved tail before `epoch`, whose recovery may have dropped an epoch with that number.
+    /// This chain has no key of a dropped epoch, so it cannot distinguish its signatures from invalid ones.
+    pub fn find_earlier_loss(&self, epoch: Epoch) -> Option<PossiblyDroppedEpoch> {
+        let (epoch, position) = self.iter_unproved_tails().filter(|it| it.0 < epoch).last()?;
+        Some(PossiblyDroppedEpoch { epoch, position })
+    }
+
+    /// Adds [`Self::find_earlier_loss`] to `cause`, with which a statement of `epoch` has failed.
+    pub(crate) fn add_earlier_loss(&self, epoch: Epoch, cause: VerifyError) -> VerifyError {
+        match self.find_earlier_loss(epoch) {
+            Some(loss) => VerifyError::InvalidOrDropped { cause: cause.into(), loss },
+            None => cause,
+        }
     }
 
     /// C4: checks that `verified` lies within the positions of its epoch.
@@ -279,7 +304,7 @@ impl EpochChain {
         let end = self.get_committee(epoch.next()).ok().map(|next| next.genesis_block().checkpoint);
         let checkpoint = verified.checkpoint();
         let is_beyond_end = end.is_some_and(|end| checkpoint.size >= end.size && checkpoint != end);
-        self.check_unproved_tail(epoch, checkpoint)?;
+        self.check_unproved_tail(epoch, checkpoint, checkpoint.size)?;
         if checkpoint.size < start || is_beyond_end {
             return Err(VerifyError::InvalidEpochChange(
                 "the certificate's size lies outside its epoch",

@@ -50,8 +50,21 @@ pub enum VerifyError {
          that acknowledged entries of epoch {epoch} from position {position} on may be lost"
     )]
     LostTail { epoch: Epoch, position: u64 },
+    #[error("{cause}; {loss}")]
+    InvalidOrDropped { cause: Box<VerifyError>, loss: PossiblyDroppedEpoch },
     #[error("invalid configuration: {0}")]
     InvalidConfiguration(#[from] ConfigurationError),
+}
+
+/// C6: the unproved tail that may explain why a document of a later epoch does not verify.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "it may be of an epoch that a disaster recovery has dropped, whose own epoch proofs would verify it: \
+     the operators have signed that acknowledged entries of epoch {epoch} from position {position} on may be lost"
+)]
+pub struct PossiblyDroppedEpoch {
+    pub epoch: Epoch,
+    pub position: u64,
 }
 
 impl VerifyError {

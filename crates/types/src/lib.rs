@@ -55,7 +55,7 @@ pub use digest::{Digest, Domain, LedgerId};
 pub use epoch::{
     ConfigurationChange, ConfigurationRecord, EpochChain, EpochProof, OperatorSignature,
 };
-pub use error::VerifyError;
+pub use error::{PossiblyDroppedEpoch, VerifyError};
 pub use evidence::{Evidence, EvidenceKind, EvidenceVerifier, VerifiedEvidence};
 pub use format_version::FormatVersion;
 pub use ids::{AuditorId, Epoch, Height, MemberId, NodeId, OperatorId, Position, StreamId, View};

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use nuvale_api::files::json::parse_json;
 use nuvale_types::merkle::{verify_consistency, verify_inclusion};
 use nuvale_types::{
-    CutoffProof, Digest, EpochChain, EpochProof, EvidenceVerifier, Header, Position,
+    CutoffProof, Digest, Epoch, EpochChain, EpochProof, EvidenceVerifier, Header, Position,
     VerifiedCertificate, VerifyError,
 };
 
@@ -46,7 +46,7 @@ pub(super) fn check_documents(
         }
         Claim::Headers(headers) => Ok(Checked::Headers(headers)),
         Claim::Cutoff(proof) => {
-            proof.verify(epochs).map_err(|error| describe_error(&error, "cutoff"))?;
+            proof.verify(epochs).map_err(|error| describe_error(&error, "cutoff", epochs))?;
             Ok(Checked::Cutoff(proof))
         }
         Claim::Leaf { position, leaf_hash, content } => {
@@ -54,7 +54,7 @@ pub(super) fn check_documents(
         }
         Claim::Certified { certificate, claim } => {
             let certificate = (certificates[certificate].as_ref())
-                .map_err(|error| describe_error(error, "certificate"))?;
+                .map_err(|error| describe_error(error, "certificate", epochs))?;
             verify_claim(&claim, certificate)?;
             Ok(Checked::Certified { certificate: certificate.clone(), claim })
         }
@@ -62,14 +62,19 @@ pub(super) fn check_documents(
     map_in_parallel(documents, |document| check_claim(document?.claim))
 }
 
-fn describe_error(error: &VerifyError, subject: &str) -> anyhow::Error {
+fn describe_error(error: &VerifyError, subject: &str, epochs: &EpochChain) -> anyhow::Error {
     anyhow::Error::new(error.clone()).context(match error {
-        VerifyError::UnknownEpoch(_) => format!(
+        VerifyError::UnknownEpoch(epoch) => format!(
             "the {subject} needs newer epoch proofs; run `nuvale configuration fetch`, or pass \
-             the output of `nuvale epochs` to `nuvale verify --epochs`"
+             the output of `nuvale epochs` to `nuvale verify --epochs`{}",
+            describe_earlier_loss(epochs, *epoch)
         ),
         _ => format!("invalid {subject}"),
     })
+}
+
+fn describe_earlier_loss(epochs: &EpochChain, epoch: Epoch) -> String {
+    epochs.find_earlier_loss(epoch).map_or_else(String::new, |loss| format!("; {loss}"))
 }
 
 fn verify_claim(claim: &TreeClaim, certificate: &VerifiedCertificate) -> anyhow::Result<()> {
@@ -94,8 +99,13 @@ fn verify_claim(claim: &TreeClaim, certificate: &VerifiedCertificate) -> anyhow:
 /// C4: adds the epochs that `documents` prove, and turns one with invalid proofs into an error.
 fn extend_epochs(epochs: &mut EpochChain, documents: &mut [anyhow::Result<Document>]) {
     let mut add_proofs = |json: &str| -> anyhow::Result<()> {
-        let proofs: Vec<Arc<EpochProof>> = parse_json(json)?;
-        Ok(proofs.into_iter().try_for_each(|proof| epochs.extend(proof))?)
+        let proofs: Vec<Arc<EpochProof>> = parse_json(json).context("invalid `epoch_proofs`")?;
+        proofs.into_iter().try_for_each(|proof| {
+            let epoch = proof.record.change.epoch;
+            (epochs.extend(proof)).with_context(|| {
+                format!("invalid `epoch_proofs`{}", describe_earlier_loss(epochs, epoch))
+            })
+        })
     };
     let mut last_verified_json = None;
     for document in documents {
@@ -104,7 +114,7 @@ fn extend_epochs(epochs: &mut EpochChain, documents: &mut [anyhow::Result<Docume
         {
             match add_proofs(json) {
                 Ok(()) => last_verified_json = Some(json),
-                Err(error) => *document = Err(error.context("invalid `epoch_proofs`")),
+                Err(error) => *document = Err(error),
             }
         }
     }

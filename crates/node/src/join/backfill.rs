@@ -15,7 +15,6 @@ use prometheus_client::metrics::counter::Counter;
 use super::SignedLosses;
 use super::service::{JoinClient, ReceivedReply};
 use crate::events::EventSender;
-use crate::recovery_files::is_block_voided;
 
 const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(10);
 /// A part that gains no block for this long no longer delays the later parts.
@@ -124,12 +123,6 @@ impl Backfill {
         &self,
         writer: &'writer mut HistoryWriter,
     ) -> anyhow::Result<Option<PartFetch<'writer>>> {
-        if is_block_voided(&self.ledger.get_epochs(), writer.state().get_epoch_and_height()) {
-            tracing::error!(
-                "the history has blocks that a recovery has voided, so it stays incomplete: once the \
-                 other copies are complete, empty the data directory"
-            );
-        }
         let fetcher = HistoryFetcher::new(writer.recovered(), writer.target());
         if fetcher.is_complete() {
             writer.seal()?;

@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use super::*;
 
 /// The node has the log `logged`, and its counter, if any, has the vote for the tip of `voted`.
-fn export_log(node_id: u16, logged: &Branch, voted: Option<&Branch>) -> Named<SurvivorReport> {
+pub fn export_log(node_id: u16, logged: &Branch, voted: Option<&Branch>) -> Named<SurvivorReport> {
     let build_counter = |voted: &Branch| Counter {
         last_vote: (voted.find_tip_header()).map(|header| LastVote {
             block: header.compute_id(),

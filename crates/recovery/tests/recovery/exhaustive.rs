@@ -226,6 +226,7 @@ impl Tree {
                             "{description}: the rebuild refuses, although one chain is safe"
                         );
                     }
+                    self.check_dropped_fork(case, &survivors);
                     self.check_receipts(case, &survivors, height);
                     return "ambiguous";
                 }
@@ -249,6 +250,15 @@ impl Tree {
         assert_true_snapshot(chain, &self.branches[tip_index].blocks, description);
         let kept = self.chains[tip_index];
         assert_eq!(acknowledged & !kept, 0, "{description}: the plan drops these blocks");
+    }
+
+    /// A plan that drops a fork counts no uncertified entry, so no acknowledged block may conflict with it.
+    fn check_dropped_fork(&self, case: &Case<'_>, survivors: &BTreeMap<NodeId, Recovered>) {
+        let chain = RebuiltChain::from_logs(survivors, &[]).unwrap();
+        let tip_index = self.find_index(get_tip(&chain).digest);
+        for block in iter_indexes(case.acknowledged & !self.chains[tip_index]) {
+            assert_ne!(self.chains[block] & 1 << tip_index, 0, "{}", case.description);
+        }
     }
 
     /// A receipt of either branch decides a refusal, and the plan keeps all that the branch may have

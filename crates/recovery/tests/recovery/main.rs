@@ -2,6 +2,7 @@
 
 mod certificates;
 mod counting;
+mod dropped_receipts;
 mod exhaustive;
 mod false_reports;
 mod install;

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::iter::zip;
 
+use nuvale_api::epoch_file::read_epochs;
 use nuvale_api::files::read_key_file;
 use nuvale_client::ClientOptions;
 use nuvale_execution::Recovered;
-use nuvale_testkit::local_cluster::StatePart;
-use nuvale_types::{Committee, MemberId, NodeId, StreamId};
+use nuvale_testkit::local_cluster::{StatePart, copy_directory};
+use nuvale_types::{Committee, Epoch, MemberId, NodeId, StreamId};
 use serde_json::{Value, json};
 
 use super::disaster::install_plan;
@@ -194,9 +196,17 @@ async fn backups_from_before_a_known_epoch_resume_the_ledger() {
     assert_eq!(get_numbers(&receipts, "position"), [0, 2]);
     cluster.verify_from_genesis(&receipts).await;
 
-    cluster.invoke_as_operator("verify lost.jsonl").run().await.expect_exit_code(1);
     let audit = "audit --timeout 60s --key auditor.key --receipts lost.jsonl";
     cluster.invoke_as_operator(audit).expect_error(1, "(lost_tail)").await;
+    cluster.invoke_as_operator("verify lost.jsonl").expect_error(1, LOSS_MESSAGE).await;
+    lost.as_object_mut().unwrap().remove("epoch_proofs");
+    save_receipt(&cluster, "lost.jsonl", &lost);
+    cluster.invoke_as_operator("verify lost.jsonl").expect_error(1, LOSS_MESSAGE).await;
+    // The recovered ledger has not reached the number of a later dropped epoch.
+    let mut later = lost.clone();
+    later["certificate"]["header"]["epoch"] = json!(2);
+    save_receipt(&cluster, "later.jsonl", &later);
+    cluster.invoke_as_operator("verify later.jsonl").expect_error(1, LOSS_MESSAGE).await;
     let append = cluster.invoke_as_member(1, "append -").with_input("after the recovery");
     append.expect_error(2, "conflicts with a known epoch").await;
     let key_file = cluster.get_directory().get_member_key_file(MemberId(1));
@@ -298,4 +308,87 @@ async fn entries_that_an_unproved_tail_keeps_stay_readable_and_pass_an_audit() {
     let receipts = cluster.invoke_as_member(1, receipt).read_json().await;
     assert_eq!(get_numbers(&receipts, "position"), [1]);
     cluster.verify_from_genesis(&receipts).await;
+}
+
+/// Images of all machines give two continuations of one prefix. The reports have the longer one without its
+/// certificates, and a backup of node 0 has committed the shorter one.
+async fn restore_log_with_replaced_block() -> TestCluster {
+    let (mut cluster, survivor_ids) = (TestCluster::start(4).await, [0, 1].map(NodeId));
+    let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();
+    let node_ids = cluster.list_nodes();
+    let stop_and_export = async |cluster: &mut TestCluster, size: u64| {
+        for node_id in survivor_ids {
+            let read = format!("read --node {node_id} --count 0 --min-size {size} --timeout 60s");
+            cluster.invoke_as_member(size as u32 % 4, &read).run().await.expect_exit_code(0);
+        }
+        cluster.stop_nodes(&node_ids).await.unwrap();
+        let mut reports = Vec::new();
+        for node_id in survivor_ids {
+            check_export(invoke_export(cluster, node_id, ""), None).await;
+            reports
+                .push(read_report(&cluster.resolve_path(&format!("{node_id}.report")), &genesis).1);
+        }
+        reports
+    };
+    cluster.append_lines(1, "common").await;
+    let earlier_reports = stop_and_export(&mut cluster, 1).await;
+    let parts = [StatePart::Data, StatePart::Counter];
+    let images =
+        Vec::from_iter(node_ids.iter().map(|id| cluster.back_up_state(*id, &parts).unwrap()));
+    cluster.start_and_wait().await;
+    let lost = cluster.append_lines(2, "dropped").await.remove(0);
+    save_receipt(&cluster, "lost.jsonl", &lost);
+    stop_and_export(&mut cluster, 2).await;
+    let backup_directory = cluster.resolve_path("dropped-data");
+    let data_directory = cluster.get_state_path(NodeId(0), StatePart::Data);
+    copy_directory(&data_directory, &backup_directory).unwrap();
+
+    images.iter().for_each(|image| cluster.roll_back_state(image).unwrap());
+    cluster.start_and_wait().await;
+    for _ in 0..6 {
+        cluster.append_lines(3, "kept").await;
+    }
+    let later_reports = stop_and_export(&mut cluster, 7).await;
+    for (node_id, (earlier, later)) in zip(survivor_ids, zip(earlier_reports, later_reports)) {
+        let report = Recovered { uncommitted_blocks: later.uncommitted_blocks, ..earlier };
+        let host_key = read_key_file(cluster.get_directory().get_host_key_file(node_id)).unwrap();
+        write_report(
+            &cluster.resolve_path(&format!("{node_id}.report")),
+            node_id,
+            &host_key,
+            report,
+        );
+    }
+    let edits = cluster.generate_nodes(&[4, 5]).await
+        + " --replace 2=4 --replace 3=5 --accept-unproved-tail --receipts lost.jsonl";
+    install_plan(&cluster, &["0.report".into(), "1.report".into()], &edits).await;
+    let epochs = read_epochs(cluster.resolve_path("cluster.toml")).unwrap();
+    let lost_height = lost["certificate"]["header"]["height"].as_u64().unwrap();
+    assert!(lost_height < epochs.find_last_proposed_block(Epoch(0)).unwrap().height.0);
+    cluster.start_and_wait().await;
+    cluster.append_lines(3, "after the recovery").await;
+
+    cluster.kill_nodes(&[NodeId(0)]).unwrap();
+    fs::remove_dir_all(&data_directory).unwrap();
+    copy_directory(&backup_directory, &data_directory).unwrap();
+    fs::write(data_directory.join("restored"), "").unwrap();
+    cluster
+}
+
+#[tokio::test]
+async fn a_log_that_conflicts_below_the_height_of_an_installed_plan_does_not_start() {
+    let mut cluster = restore_log_with_replaced_block().await;
+    cluster.start_node(NodeId(0)).unwrap();
+    cluster.wait_for_log(NodeId(0), "which a recovery has dropped").await;
+}
+
+/// The node may adopt a snapshot before its next start, and its log is then a part of the history.
+#[tokio::test]
+async fn a_conflicting_log_stops_its_node_once_peers_have_sent_the_recovery_proof() {
+    let mut cluster = restore_log_with_replaced_block().await;
+    for name in ["cluster.epochs.json", "cluster.recovery-0.blocks"] {
+        fs::remove_file(cluster.resolve_path(name)).unwrap();
+    }
+    cluster.start_node(NodeId(0)).unwrap();
+    cluster.wait_for_log(NodeId(0), "which a recovery may have dropped").await;
 }
