@@ -13,6 +13,7 @@
 //! [`recovery_tail`] has the model of the reports that prove the tail of a recovery (C6).
 //! [`time_ranges`] has the model of block times and complete ranges (B3, T2 to T4).
 //! [`cutoff_proofs`] has the model of the signatures on a cutoff and of their verifier (T5).
+//! [`vote_exchange`] has the model of the committed votes that forked logs exchange (P5).
 //! [`wipes`] has the model of concurrent wipes (J5).
 //! [`close_signatures`] has the model of the clocks that can close a future time (T1).
 //! [`history_close_state`] has the model of the close state in a copied history (J4).
@@ -30,6 +31,7 @@ pub mod rejoin;
 mod scope;
 mod state;
 pub mod time_ranges;
+pub mod vote_exchange;
 pub mod vote_writes;
 pub mod wipes;
 

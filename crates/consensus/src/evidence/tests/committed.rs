@@ -353,3 +353,25 @@ fn own_statements_of_a_dropped_epoch_are_replaced_by_the_next_one() {
         assert_eq!(node.witness.get_signed_epoch(), Epoch(0));
     }
 }
+
+#[test]
+fn shared_votes_below_the_stored_committed_one_take_no_space_and_leave_no_work() {
+    let mut node = Node::new(1000);
+    node.receive_vote(node.get_committed_id(1000));
+    node.store_statements();
+    let (row_count, shared_end) = (node.store.len(), node.witness.sharing.end);
+    for is_committed in [true, false] {
+        let mut records = build_shared_records((1..1000).map(|height| {
+            let signed = node.sign_statement(Statement::Vote(node.get_committed_id(height)));
+            StatementRecord { epoch: Epoch(0), signed, headers: Vec::new() }
+        }));
+        records.iter_mut().for_each(|shared| shared.is_committed = is_committed);
+        let sender_progress = node.witness.progress;
+        let page = StatementPage { start: ShareCursor::START, records, sender_progress };
+        node.receive_message(PEER_ID, Message::Statements(page));
+        assert!(node.run_interval(Duration::from_secs(2)));
+        assert!(!node.run_interval(Duration::from_secs(2)));
+        // The new row is the peer's cursor.
+        assert_eq!((node.store.len(), node.witness.sharing.end), (row_count + 1, shared_end));
+    }
+}
