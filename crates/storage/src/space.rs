@@ -13,6 +13,8 @@ use crate::file::PAGE_BYTES;
 use crate::{PageIo, StorageError, StorageOptions};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The index grows with the log, so a measurement is also outdated once the log has written this much.
+const MEASUREMENT_INTERVAL_BYTES: u64 = 1 << 20;
 /// The log leaves this much for the tables, snapshots, evidence and the archive's manifest.
 const RESERVED_BYTES: u64 = 512 << 20;
 /// Holds the free space at which the log resumes, and what the archiver cannot free: two segments, and the
@@ -33,6 +35,13 @@ pub(crate) fn ignore_full_disk(result: Result<(), StorageError>) -> Result<(), S
     }
 }
 
+/// The last measurement for the log.
+struct WriteBudget {
+    measured_at: Instant,
+    available_bytes: u64,
+    written_bytes: u64,
+}
+
 /// The free space of a data directory's file system.
 pub struct DiskSpace {
     pub(crate) directory: PathBuf,
@@ -41,8 +50,7 @@ pub struct DiskSpace {
     pub(crate) measure_preallocated_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
     /// The index pages that are only in memory. They count as used.
     unwritten_index_bytes: AtomicU64,
-    /// The time of the next measurement, and the bytes that the log may write until then.
-    write_budget: Mutex<(Instant, u64)>,
+    write_budget: Mutex<WriteBudget>,
     waiting_count: AtomicUsize,
     /// At the last call of [`DiskSpace::check_reserve`].
     lacks_reserve: AtomicBool,
@@ -56,7 +64,11 @@ impl DiskSpace {
             io: options.page_io.clone(),
             measure_preallocated_bytes: Box::new(|| 0),
             unwritten_index_bytes: AtomicU64::new(0),
-            write_budget: Mutex::new((Instant::now(), 0)),
+            write_budget: Mutex::new(WriteBudget {
+                measured_at: Instant::now(),
+                available_bytes: 0,
+                written_bytes: 0,
+            }),
             waiting_count: AtomicUsize::new(0),
             lacks_reserve: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
@@ -111,19 +123,20 @@ impl DiskSpace {
     /// that a node does not alternate between voting and waiting.
     /// Returns how many bytes the log may take before the next call.
     pub(crate) fn wait_for_reserve(&self) -> Result<u64, StorageError> {
-        let ((next_check_time, budget_bytes), now) =
-            (&mut *self.write_budget.lock(), Instant::now());
-        if now < *next_check_time && *budget_bytes > 0 {
-            return Ok(*budget_bytes);
+        let mut budget = self.write_budget.lock();
+        if budget.measured_at.elapsed() < POLL_INTERVAL
+            && budget.written_bytes < budget.available_bytes.min(MEASUREMENT_INTERVAL_BYTES)
+        {
+            return Ok(budget.available_bytes - budget.written_bytes);
         }
-        *next_check_time = now + POLL_INTERVAL;
         let mut reserve_count = 1;
         self.retry_write(|| {
             let budget = self.measure_log_budget(std::mem::replace(&mut reserve_count, 2));
             budget.ok_or(ErrorKind::StorageFull).context("keep a reserve in", &self.directory)
         })?;
-        *budget_bytes = self.measure_log_budget(1).unwrap_or(0);
-        Ok(*budget_bytes)
+        let available_bytes = self.measure_log_budget(1).unwrap_or(0);
+        *budget = WriteBudget { measured_at: Instant::now(), available_bytes, written_bytes: 0 };
+        Ok(available_bytes)
     }
 
     /// How much the log can write and leave `reserve_count` times the reserve, unless that is already missing.
@@ -141,9 +154,9 @@ impl DiskSpace {
 
     /// Records a write of the log, and returns the rest of its budget.
     pub(crate) fn consume_budget(&self, written_bytes: u64) -> u64 {
-        let (_, budget_bytes) = &mut *self.write_budget.lock();
-        *budget_bytes = budget_bytes.saturating_sub(written_bytes);
-        *budget_bytes
+        let mut budget = self.write_budget.lock();
+        budget.written_bytes += written_bytes;
+        budget.available_bytes.saturating_sub(budget.written_bytes)
     }
 
     /// How much must be deleted to have `reserve_count` times the reserve free.
