@@ -19,4 +19,7 @@ The test now has 128 MiB. It fails on 0.7.0, whose reserve there is 2.6 MiB, and
 The log's budget [now counts them](bug-index-exhausts-the-reserve.md). The limit applies to the file system: ext4 on a disk of 4 GiB has 3.86 GiB, and is refused.
 
 **Two more causes** kept that test failing at times. Index pages that were only in memory did not count as used. And the log kept its budget for 100 ms, in which a catch-up
-writes tens of megabytes, while the index grew unmeasured. It now measures again after each MiB. The test failed 3 of 12 runs before that, and none of 12 after it.
+writes tens of megabytes, while the index grew unmeasured. It now measures again after each MiB. The test failed 3 of 12 runs before that, and 1 of 48 after it, whose log was not kept.
+
+So the budget for index pages was needed after all, as a small floor: with an archive they leave a sixteenth of the reserve. That rejection was too broad, because the archiver can free the
+segments before the last snapshot with only its manifest. On 64 MiB, 4 of 4 runs ended with no free byte without the floor. With it all four freed 12 to 15 MB, which is still below the 16 MiB at which the log resumes.

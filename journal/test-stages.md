@@ -17,3 +17,7 @@
 The Rust tests take about 100 minutes of CPU time with their build. The simulations need processors, and the process tests mostly wait, so nextest runs both at once,
 with the simulations at a low priority. Its process per test disables the tests' semaphore, which a test group replaces.
 Stored clusters replace five of the six builds. The latency tests run last and alone.
+
+On 32 cores, a new clone took 10 minutes up to the latency tests, which take 30 s, and `.ci/consensus` took 3.3 minutes with a partial rebuild (one run each).
+
+**What the strict form found.** One known issue passed unexpectedly, because its only seed had stopped showing it. It now takes six seeds, of which one fails.

@@ -17,6 +17,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MEASUREMENT_INTERVAL_BYTES: u64 = 1 << 20;
 /// The log leaves this much for the tables, snapshots, evidence and the archive's manifest.
 const RESERVED_BYTES: u64 = 512 << 20;
+/// The index leaves the reserve divided by this, because the archiver must write its manifest to free space.
+const ARCHIVER_SHARE_DIVISOR: u64 = 16;
 /// Holds the free space at which the log resumes, and what the archiver cannot free: two segments, and the
 /// last 192 blocks of at most 8 MiB. A smaller disk has a proportionally smaller reserve.
 const MIN_ARCHIVING_DISK_BYTES: u64 = 4 << 30;
@@ -148,6 +150,19 @@ impl DiskSpace {
         preallocated_bytes.checked_add_signed(spare_bytes)?.checked_sub(unwritten_index_bytes)
     }
 
+    /// Fails like a full disk if `page_count` index pages would take the archiver's share of the reserve.
+    pub(crate) fn check_archiver_share(&self, page_count: usize) -> Result<(), StorageError> {
+        let Some((free_bytes, reserved_bytes)) = self.measure_free_and_reserved_bytes() else {
+            return Ok(());
+        };
+        if free_bytes >= (page_count * PAGE_BYTES) as u64 + reserved_bytes / ARCHIVER_SHARE_DIVISOR
+        {
+            return Ok(());
+        }
+        Err(ErrorKind::StorageFull)
+            .context("keep space for the archive's manifest in", &self.directory)
+    }
+
     pub(crate) fn set_unwritten_page_count(&self, page_count: u64) {
         self.unwritten_index_bytes.store(page_count * PAGE_BYTES as u64, Ordering::Relaxed);
     }
@@ -171,15 +186,15 @@ impl DiskSpace {
     }
 
     fn find_spare_bytes(&self, reserve_count: u64) -> Option<i64> {
+        let (free_bytes, reserved_bytes) = self.measure_free_and_reserved_bytes()?;
+        Some(free_bytes.checked_signed_diff(reserve_count * reserved_bytes).unwrap_or(i64::MAX))
+    }
+
+    fn measure_free_and_reserved_bytes(&self) -> Option<(u64, u64)> {
         let usage = self.io.measure_usage(&self.directory).ok().filter(|it| it.total_bytes > 0)?;
         let reserved_bytes = RESERVED_BYTES * usage.total_bytes.min(MIN_ARCHIVING_DISK_BYTES)
             / MIN_ARCHIVING_DISK_BYTES;
-        Some(
-            usage
-                .free_bytes
-                .checked_signed_diff(reserve_count * reserved_bytes)
-                .unwrap_or(i64::MAX),
-        )
+        Some((usage.free_bytes, reserved_bytes))
     }
 
     /// Makes waiting writes fail, so that their threads can be joined.

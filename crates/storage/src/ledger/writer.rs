@@ -291,7 +291,12 @@ fn wait_for_flush_request(
 fn write_index_pages(ledger: &Ledger) -> Result<(), StorageError> {
     let runs = ledger.index.read().get_unwritten_pages();
     for run in runs {
-        ledger.space().retry_write(|| ledger.files.write_run(&run))?;
+        ledger.space().retry_write(|| {
+            if ledger.tiers().archive.is_some() && !run.pages.is_empty() {
+                ledger.space().check_archiver_share(run.pages.len())?;
+            }
+            ledger.files.write_run(&run)
+        })?;
         let mut index = ledger.index.write();
         index.mark_written(&run);
         ledger.space().set_unwritten_page_count(index.count_unwritten_pages());
