@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times several builds or settings alternately, on one or many hosts. See docs/benchmarking.md."""
+"""Times builds or settings alternately, on any hosts. See docs/reference/benchmarking.md."""
 
 import argparse
 import json

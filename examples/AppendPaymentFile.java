@@ -18,7 +18,7 @@ import java.util.concurrent.TimeoutException;
 
 /**
  * Appends each non-empty line of a file through `nuvale gateway`, and prints the receipts. A line
- * ends with LF or CRLF. For messages of several lines, such as XML, see docs/gateway.md.
+ * ends with LF or CRLF. For messages of several lines, such as XML, see docs/integrate/gateway.md.
  *
  * <p>A line's index determines its sequence number. After any failure or crash, run the same command
  * again: it appends only what is missing, and prints all receipts. Needs Java 17 and no library.

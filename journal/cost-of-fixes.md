@@ -4,7 +4,7 @@ Each series has three runs that alternate with 0.3.0 on an idle machine. The fix
 
 ## 0.5.0
 
-[performance.md](../docs/performance.md#the-main-job) has the series of 0fd5c59c. Against 0.3.0, its median is equal at the peak, 1.8 ms higher at the average rate,
+[performance.md](../docs/reference/performance.md#the-main-job) has the series of 0fd5c59c. Against 0.3.0, its median is equal at the peak, 1.8 ms higher at the average rate,
 and 7.2 ms higher with two nodes down. A series takes 3 s longer. One run of each version changed its leader at the peak, and the cause was not examined.
 
 The earlier 12517d2 had a p50 / p99 of 14.3 / 23.7 ms at the peak, 5.3 / 8.4 at the average rate, 64 / 192 on 4,000 connections and 20.7 / 29.6 with two nodes down.

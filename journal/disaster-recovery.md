@@ -52,12 +52,12 @@ was *unknown* to the client, which resends them unchanged and gets their positio
 **A refusal can be inevitable.** If the leader signed two blocks and two survivors hold each, then either
 has two honest votes, three lost ones and that of a lying survivor. Two executions with different receipts
 leave the same four logs. There is no override, because it would guess. A receipt decides it.
-[Deciding other cases by last votes](bug-plan-refused-equivocations-that-votes-decide.md) failed.
+[Deciding other cases by last votes](bugs/bug-plan-refused-equivocations-that-votes-decide.md) failed.
 
 **A pending change.** If the rebuilt chain has a configuration record, clients may already hold the proof
 of the next epoch. The recovery block then adds no leaf (C2) and yields the same genesis block as that
 proof. A second recovery ends the new epoch. If that epoch lists too few of the survivors, that needs
-[the operators' confirmation](bug-pending-change-removes-the-survivors.md).
+[the operators' confirmation](bugs/bug-pending-change-removes-the-survivors.md).
 
 ## False reports
 
@@ -138,7 +138,7 @@ tampering, and for each case all votes of the lost nodes. No case drops an ackno
 
 It fails if a holder does not count for the ancestors, if the highest report's state is trusted, and if one more
 holder is required. These counts are from before the test got one more log and
-[its checks of refusals](bug-plan-refused-equivocations-that-votes-decide.md#check).
+[its checks of refusals](bugs/bug-plan-refused-equivocations-that-votes-decide.md#check).
 
 `stream_heads.rs` beside it enumerates the lengths of four survivors' logs across an epoch end, for four kinds of end, with true and
 false heads in one report. The simulator compares the heads of every rebuilt chain with those of its own ledger.
@@ -197,5 +197,5 @@ Refusing every return of an ID would also forbid suspending a member or a node, 
 that it last had. Auditors and operators may reuse an ID, because nothing in the ledger belongs to theirs. The rule
 could not bind epoch proofs, since old ledgers break it. As a rule for votes alone it would have halted the ledger:
 each honest leader would propose the signed record again, and nobody would vote. So the pool and the leader drop
-such a batch too. It is no absolute bar: [a base once bypassed it](bug-forbidden-change-commits-through-base.md),
+such a batch too. It is no absolute bar: [a base once bypassed it](bugs/bug-forbidden-change-commits-through-base.md),
 and operators with an old binary can sign a recovery plan. Reads are therefore filtered in any ledger.

@@ -16,7 +16,7 @@ A disk below 4 GiB has a reserve of an eighth, so tests keep the same proportion
 The test now has 128 MiB. It fails on 0.7.0, whose reserve there is 2.6 MiB, and passes with 16 MiB. The scaled test of the last 192 blocks passes on both, so that case is closed by the refusal alone.
 
 **A second wrong guess.** On a loaded machine that test failed 4 of 4 runs, because the calculation omitted the unwritten index pages of blocks that are already logged, of up to 128 MiB.
-The log's budget [now counts them](bug-index-exhausts-the-reserve.md). The limit applies to the file system: ext4 on a disk of 4 GiB has 3.86 GiB, and is refused.
+The log's budget [now counts them](bugs/bug-index-exhausts-the-reserve.md). The limit applies to the file system: ext4 on a disk of 4 GiB has 3.86 GiB, and is refused.
 
 **Two more causes** kept that test failing at times. Index pages that were only in memory did not count as used. And the log kept its budget for 100 ms, in which a catch-up
 writes tens of megabytes, while the index grew unmeasured. It now measures again after each MiB. The test failed 3 of 12 runs before that, and 1 of 48 after it, whose log was not kept.

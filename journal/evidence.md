@@ -126,7 +126,7 @@ The last row is weak, because a conflict usually has a second witness. `late_evi
 ## One vote per view replaces the samples
 
 The samples above served the limit of 1,024 linking headers. That limit left a pair with a longer gap unnamed, and sharing samples
-[grew with time](bug-stop-loses-received-votes.md#failed-attempt-sharing-committed-votes), so a committed vote died with its only recipient's store.
+[grew with time](bugs/bug-stop-loses-received-votes.md#failed-attempt-sharing-committed-votes), so a committed vote died with its only recipient's store.
 
 | Option for a distant pair | Result |
 |---|---|

@@ -27,7 +27,7 @@ them. Two cases shaped the rule:
 - A node that catches up after the load has ended may never vote for the last block. Comparing heights would leave it unready
   until the next append. Only commits during which it claimed to be available count against it.
 
-A vote outside a certificate [counts only if it is valid](bug-health-counts-invalid-votes.md). A faulty node that stops voting only
+A vote outside a certificate [counts only if it is valid](bugs/bug-health-counts-invalid-votes.md). A faulty node that stops voting only
 when it is needed looks available.
 
 ## What blocked the monitor

@@ -96,7 +96,7 @@ it before the proposal. The simulation shows the same on `measured` with seed 0 
 and 28 run `silent-relay`. I guessed that the origin's offer comes after the leader's gap timeout, but offering sooner did not help.
 Nor did turning off the filters for lagging and slow nodes, which a silent relay passes more easily, or offering all batches again to a
 new leader. Two suspects remain: a busy origin uses half of each group even if more are silent, and the leader requeues only one
-parked batch for each that it takes. The first was [confirmed and partly fixed](bug-origins-stay-on-silent-relays.md).
+parked batch for each that it takes. The first was [confirmed and partly fixed](bugs/bug-origins-stay-on-silent-relays.md).
 
 ## What limits it now
 

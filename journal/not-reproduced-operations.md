@@ -8,14 +8,14 @@ continues when one voter returns: `an_epoch_that_lost_its_quorum_after_the_check
 appends without a quorum.
 
 **A plan refuses and names nobody.** One true and one false report of the stream heads are each consistent, so the refusal is what the
-[threat model](../docs/threat-model.md#disaster-recovery) allows. The documented remedy works without a quorum and without the faulty survivor. Once the two lagging
+[threat model](../docs/reference/threat-model.md#disaster-recovery) allows. The documented remedy works without a quorum and without the faulty survivor. Once the two lagging
 survivors have caught up, the plan names the false report: `a_dispute_over_stream_heads_ends_once_the_survivors_catch_up`. The refusal for unconfirmed heads of a new
 epoch was not tried on processes. `stream_heads.rs` enumerates it.
 
 **Two operators who submit one change at once get "not submitted".** In six changes, six operators each submitted 60 ms apart, and all exited 0 with release 0.4.0.
 
 **Exports of joined nodes.** Two wiped nodes joined and fetched their history. Their reports gave a plan. With altered bytes in that history, they had the
-[bug of every other node](bug-plan-ignored-a-missing-segment.md), and its fix names the positions.
+[bug of every other node](bugs/bug-plan-ignored-a-missing-segment.md), and its fix names the positions.
 
 **The export of "Site lost" lacks the archive's credentials.** With the runbook's lines, `runuser` kept the variables of the `environment` file, and the export read
 the whole history from MinIO. With wrong credentials it warned of the missing positions. The user was root in place of `nuvale`.
@@ -24,4 +24,4 @@ the whole history from MinIO. With wrong credentials it warned of the missing po
 while it fetched them. It served the same 7,501 entries as its peers, and passed `status --verify` and an audit with all receipts. This ran once. A voter caught up instead, because peers keep its blocks.
 
 **Survivors run between their export and `install`.** With three of seven, the recovery worked. With five, which are a quorum, they committed blocks beyond the plan, and no node became ready.
-Such survivors are faulty by the [threat model](../docs/threat-model.md#disaster-recovery), and following the plan could drop acknowledged entries. Their start now logs that cause.
+Such survivors are faulty by the [threat model](../docs/reference/threat-model.md#disaster-recovery), and following the plan could drop acknowledged entries. Their start now logs that cause.

@@ -1,6 +1,6 @@
 # One synchronous write per vote
 
-This design was withdrawn: see [the bug that it caused](bug-acknowledged-blocks-outside-the-log.md).
+This design was withdrawn: see [the bug that it caused](bugs/bug-acknowledged-blocks-outside-the-log.md).
 
 ## Problem
 

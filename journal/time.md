@@ -18,7 +18,7 @@ that was fetched later had the newest block's time. Nobody could ask for one day
 
 With B3 alone, an honest leader with a slow clock still repeats its parent's time, which on an idle ledger is days old. So nodes
 adopt their peers' time (B1). Two wrong clocks then cause not even a leader change. A late block cannot be told from a backdated
-one, so faulty nodes can still [date a block back to its parent](bug-leader-backdates-block.md).
+one, so faulty nodes can still [date a block back to its parent](bugs/bug-leader-backdates-block.md).
 
 ### Two holes in the first rules
 

@@ -1,4 +1,4 @@
-"""The Borsh encoding of JSON values, with the schemas of docs/formats.md."""
+"""The Borsh encoding of JSON values, with the schemas of docs/reference/formats.md."""
 
 import hashlib
 import json

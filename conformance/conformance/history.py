@@ -1,4 +1,4 @@
-"""Reads the history files of `nuvale bench`, as docs/benchmarking.md specifies."""
+"""Reads the history files of `nuvale bench`, as docs/reference/benchmarking.md specifies."""
 
 import struct
 from array import array

@@ -1,4 +1,4 @@
-"""Checks the markers of lists, as docs/formats.md specifies."""
+"""Checks the markers of lists, as docs/reference/formats.md specifies."""
 
 import re
 from dataclasses import dataclass, field

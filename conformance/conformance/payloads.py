@@ -1,4 +1,4 @@
-"""Recognizes the payloads that `nuvale bench` generates, as docs/benchmarking.md specifies."""
+"""Recognizes the payloads of `nuvale bench`, as docs/reference/benchmarking.md specifies."""
 
 import numpy as np
 

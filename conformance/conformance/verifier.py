@@ -1,4 +1,4 @@
-"""Verifies certificates, receipts, evidence, cutoffs and epoch proofs as docs/formats.md says."""
+"""Verifies certificates and the proofs built on them, as docs/reference/formats.md says."""
 
 import base64
 import re

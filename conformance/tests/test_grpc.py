@@ -1,4 +1,4 @@
-"""Calls a node with grpcio at its default settings, as docs/integration.md describes."""
+"""Calls a node with grpcio at its default settings, as docs/integrate/integration.md describes."""
 
 import hashlib
 import itertools

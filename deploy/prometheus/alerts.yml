@@ -1,4 +1,4 @@
-# docs/runbooks.md says what to do about each alert. Test with: promtool test rules alerts.test.yml
+# docs/operate/runbooks.md says what to do about each alert. Test with: promtool test rules alerts.test.yml
 groups:
   - name: nuvale
     rules:

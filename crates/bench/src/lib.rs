@@ -1,5 +1,6 @@
 //! An open-loop load generator that drives a cluster through the SDK, the history that it records,
-//! and a checker that holds histories against the ledger's promises. See `docs/benchmarking.md`.
+//! and a checker that holds histories against the ledger's promises. See
+//! `docs/reference/benchmarking.md`.
 
 pub mod check;
 mod error;

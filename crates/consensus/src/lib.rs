@@ -1,5 +1,5 @@
-//! The protocol of `docs/protocol.md` as a synchronous state machine: no I/O, clock, threads or
-//! randomness. The node and the simulator drive the same [`Replica`].
+//! The protocol of `docs/internals/protocol.md` as a synchronous state machine: no I/O, clock,
+//! threads or randomness. The node and the simulator drive the same [`Replica`].
 //!
 //! Each component owns its state and calls no other. It may read the chain and the pool, and it
 //! returns what has happened to the replica, which routes that to the other components.

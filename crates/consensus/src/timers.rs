@@ -1,4 +1,5 @@
-//! The replica's clock and its table of named timers. `docs/architecture.md` lists the durations.
+//! The replica's clock and its table of named timers. `docs/internals/architecture.md` lists the
+//! durations.
 
 use crate::Timestamp;
 

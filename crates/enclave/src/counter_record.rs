@@ -1,4 +1,4 @@
-//! The records of the counter file. `docs/storage.md` has the layout.
+//! The records of the counter file. `docs/internals/storage.md` has the layout.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::encoding::{decode_prefix, encode};

@@ -1,5 +1,5 @@
 //! The stand-in for a secure enclave: a signing key, a monotonic counter and the rules E1 to E8 of
-//! `docs/protocol.md`.
+//! `docs/internals/protocol.md`.
 //!
 //! [`Signer`] holds the rules and performs no I/O. [`Enclave`] adds the counter file and serves
 //! requests over Unix sockets. [`run_command_line`] is the whole `nuvale-enclave` executable.

@@ -1,4 +1,4 @@
-//! What keeps a node from its role. `docs/runbooks.md` has the action for each kind.
+//! What keeps a node from its role. `docs/operate/runbooks.md` has the action for each kind.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
@@ -46,7 +46,7 @@ pub(crate) struct Impairment {
     pub kind: CauseKind,
     /// The summary continues it with "on nodes 1, 2".
     pub description: &'static str,
-    /// A heading of `docs/runbooks.md`.
+    /// A heading of `docs/operate/runbooks.md`.
     pub runbook: &'static str,
 }
 

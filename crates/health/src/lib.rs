@@ -2,8 +2,9 @@
 //! has no I/O, so the node and the simulator run the same rules.
 //!
 //! A new cause needs a [`CauseKind`], a field of [`Measurements`], a line in its `list_causes`, and a row
-//! in `docs/runbooks.md`. If the node keeps voting despite it, it also needs an entry in `IMPAIRMENTS`. It
-//! then reaches all of the above, the peers, the log and the alert `NuvaleNodeNotReady`.
+//! in `docs/operate/runbooks.md`. If the node keeps voting despite it, it also needs an entry in
+//! `IMPAIRMENTS`. It then reaches all of the above, the peers, the log and the alert
+//! `NuvaleNodeNotReady`.
 
 mod assessment;
 mod cause;

@@ -6,7 +6,7 @@ use serde::Serialize;
 use crate::assessment::{AppendState, ClusterHealth, Health};
 use crate::cause::{CauseKind, IMPAIRMENTS, Impairment};
 
-const RUNBOOK_FILE: &str = "docs/runbooks.md";
+const RUNBOOK_FILE: &str = "docs/operate/runbooks.md";
 /// Headings of [`RUNBOOK_FILE`].
 const APPENDS_STALLED: &str = "Appends stalled";
 const EVIDENCE_FOUND: &str = "Evidence found";

@@ -69,7 +69,7 @@ fn each_own_cause_makes_a_node_unready_and_uses_up_one_failure() {
         let health = assess_after(|own, _| change(own));
         assert_eq!(
             health.format_summary(),
-            "Appends can commit, and survive 1 more failure. The ledger is idle. Runbook: Node not ready (docs/runbooks.md)."
+            "Appends can commit, and survive 1 more failure. The ledger is idle. Runbook: Node not ready (docs/operate/runbooks.md)."
         );
         assert_eq!(get_kind(health), Some(expected));
     }
@@ -90,12 +90,12 @@ fn the_summary_follows_the_number_of_connected_nodes() {
         (
             6,
             None,
-            "are committing, and survive 1 more failure. Runbook: Node not ready (docs/runbooks.md).",
+            "are committing, and survive 1 more failure. Runbook: Node not ready (docs/operate/runbooks.md).",
         ),
         (
             5,
             None,
-            "are committing, but one more failure stops them. Runbook: Site lost (docs/runbooks.md).",
+            "are committing, but one more failure stops them. Runbook: Site lost (docs/operate/runbooks.md).",
         ),
         (4, Some(Disconnected), "have stopped: 4 of 7 nodes can vote, and a commit needs 5."),
         (2, Some(Disconnected), "have stopped at this node: it reaches 2 of 7 nodes"),
@@ -240,10 +240,10 @@ fn the_guarantee_is_lost_with_more_broken_enclaves_than_max_faulty() {
     let expected = [
         "Appends can commit, but one more failure can stop them. The ledger is idle. The enclaves of \
          nodes 0, 1 are broken, and one more can fork the ledger. Runbook: Evidence found \
-         (docs/runbooks.md).",
+         (docs/operate/runbooks.md).",
         "The guarantee against forks is lost: 3 enclaves are broken, and the ledger tolerates 2. \
          Appends can commit, but should be stopped. The ledger is idle. The enclaves of nodes 0, 1, 2 \
-         are broken. Runbook: Guarantee lost, then Evidence found (docs/runbooks.md).",
+         are broken. Runbook: Guarantee lost, then Evidence found (docs/operate/runbooks.md).",
     ];
     assert_eq!(summaries, expected);
 }
@@ -286,7 +286,7 @@ fn a_broken_enclave_counts_as_a_failure() {
     assert_eq!(
         health.format_summary(),
         "Appends are committing, but one more failure can stop them. The enclave of node 3 is \
-         broken. Runbook: Node not ready, then Evidence found (docs/runbooks.md)."
+         broken. Runbook: Node not ready, then Evidence found (docs/operate/runbooks.md)."
     );
 }
 
@@ -302,12 +302,12 @@ fn a_removed_node_makes_no_claim_about_the_cluster() {
 
 #[test]
 fn the_runbook_has_each_cause() {
-    let runbooks = std::fs::read_to_string("../../docs/runbooks.md").unwrap();
+    let runbooks = std::fs::read_to_string("../../docs/operate/runbooks.md").unwrap();
     for name in CauseKind::VARIANTS.iter().map(<&str>::from) {
-        assert!(runbooks.contains(&format!("`{name}`")), "docs/runbooks.md lacks `{name}`");
+        assert!(runbooks.contains(&format!("`{name}`")), "docs/operate/runbooks.md lacks `{name}`");
     }
     for heading in IMPAIRMENTS.iter().map(|impairment| format!("## {}\n", impairment.runbook)) {
-        assert!(runbooks.contains(&heading), "docs/runbooks.md lacks {heading:?}");
+        assert!(runbooks.contains(&heading), "docs/operate/runbooks.md lacks {heading:?}");
     }
 }
 

@@ -175,7 +175,7 @@ mod tests {
         assert_eq!(check_states(false)[..5], [true, false, true, false, false]);
     }
 
-    /// A known issue of the README.
+    /// A known issue.
     #[test]
     fn a_dropped_block_without_entries_is_refused_without_the_blocks_of_the_plan() {
         expect_failure(!check_states(false)[5]);

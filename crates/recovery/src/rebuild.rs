@@ -2,8 +2,8 @@
 //!
 //! A node logs a block and its ancestors before it votes (S3), so a survivor that signed a commit
 //! certificate holds the committed block, even if it never saw that certificate. The rebuilt chain
-//! contains every block that may be committed. `docs/threat-model.md` has the assumptions, and
-//! `journal/disaster-recovery.md` the argument.
+//! contains every block that may be committed. `docs/reference/threat-model.md` has the
+//! assumptions, and `journal/disaster-recovery.md` the argument.
 //!
 //! A survivor controls every field of its report. Only its epoch proofs, its certificate and the
 //! Merkle frontier that the certificate covers are verified when the report is decoded.

@@ -1,5 +1,5 @@
 //! Simulates random workloads and fault schedules, and reports those that miss a requirement. See
-//! `docs/simulation.md`.
+//! `docs/internals/simulation.md`.
 
 use std::fs;
 use std::panic::catch_unwind;

@@ -1,4 +1,4 @@
-//! Runs one workload in simulated time and prints its report. See `docs/simulation.md`.
+//! Runs one workload in simulated time and prints its report. See `docs/internals/simulation.md`.
 
 use std::path::PathBuf;
 use std::time::Duration;

@@ -1,5 +1,5 @@
 //! A deterministic simulator: the production stages, signer and log replay on a simulated network,
-//! clock and disk. See `docs/simulation.md`.
+//! clock and disk. See `docs/internals/simulation.md`.
 //!
 //! [`run_scenario`] injects random faults, and a scripted test drives a [`Simulation`] itself.
 //! [`timed`] runs the same hosts over a model of cores, links and disks.

@@ -1,7 +1,7 @@
 //! A node's data directory: the log, the indexes and snapshot derived from it, and evidence.
 //!
 //! [`open`] recovers a directory and returns one handle per thread that uses it. [`LogReader`]
-//! reads a directory without changing it. `docs/storage.md` specifies the files.
+//! reads a directory without changing it. `docs/internals/storage.md` specifies the files.
 
 mod archive;
 mod attachments;

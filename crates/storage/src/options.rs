@@ -39,7 +39,8 @@ pub struct StorageOptions {
     /// By default none, because the caller must handle [`crate::Storage::deferred_replays`].
     pub deferrable_parts: DeferrableParts,
     /// Defers a replay after one retry of a read of the archive, instead of after one timeout. It is off
-    /// because a brief outage then omits a whole part: see `journal/bug-export-waited-for-deferred-history.md`.
+    /// because a brief outage then omits a whole part: see
+    /// `journal/bugs/bug-export-waited-for-deferred-history.md`.
     pub defers_after_one_retry: bool,
     /// A part of the log whose replay lacks damaged blocks keeps its later records, and is opened read-only
     /// up to those blocks. It is off because the caller must then append nothing, supply the blocks, call

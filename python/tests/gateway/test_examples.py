@@ -1,4 +1,4 @@
-"""The Java example, and the commands of docs/gateway.md."""
+"""The Java example, and the commands of docs/integrate/gateway.md."""
 
 import json
 import re
@@ -106,7 +106,9 @@ def test_the_commands_of_the_manual_append_each_message_as_one_entry(
         (tmp_path / f"{name}.xml").write_bytes(message)
     (tmp_path / "payments.txt").write_bytes(b"a\nb\n")
     shutil.copy(gateway.token_file, tmp_path / "token")
-    manual = (REPOSITORY / "docs/gateway.md").read_text().replace(":7300", f":{gateway.port}")
+    manual = (
+        (REPOSITORY / "docs/integrate/gateway.md").read_text().replace(":7300", f":{gateway.port}")
+    )
     blocks = re.findall(r"```sh\n(.*?)```", manual, re.DOTALL)
     script = "".join(block for block in blocks if "call" in block)
     run_command("env", "no_proxy=*", "bash", "-eo", "pipefail", "-c", script, cwd=tmp_path)

@@ -1,4 +1,4 @@
-"""The commands of docs/backup.md before a simulated power loss. Needs root and mkfs.ext4."""
+"""The commands of docs/operate/backup.md before a power loss. Needs root and mkfs.ext4."""
 
 import os
 import re
@@ -35,7 +35,12 @@ def test_a_copy_survives_a_power_loss(tmp_path, heading, source_variable, target
         (source / name).write_bytes(content)
     run_command("truncate", "--size", "16M", image)
     run_or_skip("mkfs.ext4", "-q", image)
-    section = (REPOSITORY / "docs/backup.md").read_text().split(f"## {heading}")[1].split("## ")[0]
+    section = (
+        (REPOSITORY / "docs/operate/backup.md")
+        .read_text()
+        .split(f"## {heading}")[1]
+        .split("## ")[0]
+    )
     # The commands are indented in the steps. The block of variables is not.
     blocks = re.findall(r" ```sh\n(.*?)```", section, re.DOTALL)
     script = "systemctl() { :; }; chown() { :; }; nuvale() { :; }\n" + "".join(blocks)

@@ -17,7 +17,7 @@ from support import BINARY, LocalCluster, run_command, wait_until
 
 AT_RISK = (
     "Appends are committing, but one more failure stops them. "
-    "Runbook: Node not ready (docs/runbooks.md)."
+    "Runbook: Node not ready (docs/operate/runbooks.md)."
 )
 SMALL_SEGMENTS = "[storage]\nsegment_bytes = 65536\n"
 
@@ -159,7 +159,7 @@ def test_stall_that_no_node_can_explain(cluster: LocalCluster, page: Page) -> No
             expect_cause(cluster, page, node_id, "commits_stalled", "entries are waiting")
         expect(page.locator("#summary")).to_have_text(
             "Appends have stopped, although 4 of 4 nodes can vote. "
-            "Runbook: Appends stalled (docs/runbooks.md)."
+            "Runbook: Appends stalled (docs/operate/runbooks.md)."
         )
         expect(page.locator("#latency")).to_contain_text("over")
         for node_id in cluster.node_ids:

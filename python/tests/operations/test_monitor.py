@@ -78,7 +78,7 @@ def test_alerts_dashboard_and_manual_name_only_exported_metrics(cluster):
     metrics = cluster.get_metrics(0)
     assert metrics["nuvale_evidence",] >= 1
     exported_names = {name for name, *_ in metrics} | {"nuvale_stage_duration_seconds"}
-    manual_file = REPOSITORY / "docs/monitoring.md"
+    manual_file = REPOSITORY / "docs/operate/monitoring.md"
     for path in [PROMETHEUS_DIRECTORY / "alerts.yml", DASHBOARD_FILE, manual_file]:
         used_names = set(METRIC_NAME.findall(path.read_text()))
         assert used_names
@@ -94,7 +94,10 @@ def test_each_alert_fires_in_a_unit_test_and_has_a_runbook() -> None:
     names = set(re.findall(r"- alert: (\w+)", (PROMETHEUS_DIRECTORY / "alerts.yml").read_text()))
     tests = (PROMETHEUS_DIRECTORY / "alerts.test.yml").read_text()
     assert set(re.findall(r"alertname: (\w+)\s+exp_alerts:\n", tests)) == names
-    assert set(re.findall(r"`(Nuvale\w+)`", (REPOSITORY / "docs/runbooks.md").read_text())) == names
+    assert (
+        set(re.findall(r"`(Nuvale\w+)`", (REPOSITORY / "docs/operate/runbooks.md").read_text()))
+        == names
+    )
 
 
 def test_dashboard_queries_are_valid(tmp_path):

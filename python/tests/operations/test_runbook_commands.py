@@ -10,7 +10,7 @@ from support import BINARY, REPOSITORY, TIMEOUT_S, wait_until
 
 
 def read_commands(page_name, heading, block_index=0):
-    section = (REPOSITORY / "docs" / page_name).read_text().split(f"## {heading}\n")[1]
+    section = (REPOSITORY / "docs/operate" / page_name).read_text().split(f"## {heading}\n")[1]
     return re.findall(r"```sh\n(.*?)```", section, re.DOTALL)[block_index]
 
 

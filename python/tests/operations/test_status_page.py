@@ -58,10 +58,14 @@ def test_first_line_counts_down_the_failures(tmp_path: Path, page: Page) -> None
             ("and survive 2 more failures", "No action is needed", follower_ids[0]),
             (
                 "and survive 1 more failure",
-                "Runbook: Node not ready (docs/runbooks.md)",
+                "Runbook: Node not ready (docs/operate/runbooks.md)",
                 follower_ids[1],
             ),
-            ("but one more failure stops them", "Runbook: Site lost (docs/runbooks.md)", leader_id),
+            (
+                "but one more failure stops them",
+                "Runbook: Site lost (docs/operate/runbooks.md)",
+                leader_id,
+            ),
         ]:
             expected = f"Appends can commit, {margin}. The ledger is idle. {action}."
             expect(summary).to_have_text(expected)
@@ -70,7 +74,7 @@ def test_first_line_counts_down_the_failures(tmp_path: Path, page: Page) -> None
             cluster.stop_process(node_id)
         expected = (
             "Appends have stopped: 4 of 7 nodes can vote, and a commit needs 5. "
-            "Runbook: Site lost (docs/runbooks.md)."
+            "Runbook: Site lost (docs/operate/runbooks.md)."
         )
         expect(summary).to_have_text(expected)
         expect(summary).to_be_in_viewport(ratio=1)

@@ -1,4 +1,4 @@
-//! The JSON result of a run. `docs/benchmarking.md` describes each field.
+//! The JSON result of a run. `docs/reference/benchmarking.md` describes each field.
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -336,7 +336,7 @@ mod tests {
 
     #[test]
     fn one_faulty_node_does_not_decide_the_last_line() {
-        let expected = "Appends can commit. Runbook: Disk lost (docs/runbooks.md).";
+        let expected = "Appends can commit. Runbook: Disk lost (docs/operate/runbooks.md).";
         let false_summaries = ["No action is needed.", "No action is needed", "Erase node 0."];
         for (faulty_index, false_summary) in (0..4).flat_map(|i| false_summaries.map(|s| (i, s))) {
             let mut reports = build_reports();
@@ -376,7 +376,7 @@ mod tests {
             let status = report.status.as_mut().unwrap();
             status.unavailable_node_ids = vec![NodeId(report.node_id.0 ^ 1)];
             status.summary =
-                "Appends can commit. Runbook: Node not ready (docs/runbooks.md).".into();
+                "Appends can commit. Runbook: Node not ready (docs/operate/runbooks.md).".into();
         }
         let summary = summarize_cluster(&reports, &build_committee(4, 1)).summary.unwrap();
         assert!(summary.contains("but not connected: 0 and 1, 2 and 3. Runbook"), "{summary}");

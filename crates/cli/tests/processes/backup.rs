@@ -1,4 +1,4 @@
-//! Follows `docs/backup.md`, and opens what version 0.2.0 stored on a node that had joined.
+//! Follows `docs/operate/backup.md`, and opens what version 0.2.0 stored on a node that had joined.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -18,7 +18,7 @@ const FIXTURE_ENTRY_COUNT: u64 = 415;
 
 /// Runs the manual's own commands.
 pub fn create_backup(data_directory: &Path, backup_directory: &Path) {
-    let mut blocks = include_str!("../../../../docs/backup.md").split("```");
+    let mut blocks = include_str!("../../../../docs/operate/backup.md").split("```");
     let script = blocks.find_map(|block| block.strip_prefix("sh").filter(|it| it.contains("find")));
     let mut shell = Command::new("sh");
     shell.args(["-c", script.unwrap()]).env("DATA", data_directory).env("BACKUP", backup_directory);
@@ -190,7 +190,7 @@ async fn the_manual_brings_back_every_part_of_a_joined_log() {
     assert_fixture_is_complete(root.path(), Some(archive)).await;
     assert!(!data_directory.join("log/joined-0000000000.segment").exists());
 
-    let mut blocks = include_str!("../../../../docs/archive.md").split("```");
+    let mut blocks = include_str!("../../../../docs/operate/archive.md").split("```");
     let script =
         blocks.find_map(|block| block.strip_prefix("sh").filter(|it| it.contains("$DATA")));
     let mut shell = Command::new("sh");

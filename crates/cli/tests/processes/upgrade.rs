@@ -1,4 +1,4 @@
-//! Follows `docs/upgrade.md`, on clusters that earlier releases wrote.
+//! Follows `docs/operate/upgrade.md`, on clusters that earlier releases wrote.
 
 mod counter_files;
 mod previous_release;

@@ -1,5 +1,5 @@
 //! Fetches a sequence of items from untrusted peers. Catch-up, snapshots, history and repairs all use
-//! it. See "Transfers" in `docs/protocol.md`, and `journal/catch-up.md`.
+//! it. See "Transfers" in `docs/internals/liveness.md`, and `journal/catch-up.md`.
 
 mod blocks;
 mod page;

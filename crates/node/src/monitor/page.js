@@ -240,7 +240,7 @@ function renderSample(sample) {
 function renderFailure() {
   const summary = "This node does not respond, so it cannot tell whether appends are committing.";
   const time = lastResponseTime?.toISOString().slice(0, 19).replace("T", " ");
-  renderSummary(`${summary} Runbook: Node not ready (docs/runbooks.md).`, "critical");
+  renderSummary(`${summary} Runbook: Node not ready (docs/operate/runbooks.md).`, "critical");
   setText("state", "unreachable", "badge bad");
   setText("problem", time ? `The values below are from ${time} UTC.` : "");
   document.querySelector("main").className = "stale";

@@ -26,7 +26,7 @@ const MIN_LOG_INTERVAL: Duration = Duration::from_secs(10);
 pub enum HandshakeError {
     #[error(
         "it has peer protocol {0}, and this node has {newest}: upgrade the older one, as \
-         docs/upgrade.md describes",
+         docs/operate/upgrade.md describes",
         newest = PROTOCOL_VERSIONS.end()
     )]
     OtherProtocol(u32),

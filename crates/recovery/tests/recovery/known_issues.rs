@@ -1,4 +1,4 @@
-//! The README's known issues of recovery plans, which are expected to fail.
+//! The known issues of recovery plans, which are expected to fail.
 
 use nuvale_test_support::expect_failure;
 

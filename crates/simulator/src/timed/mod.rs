@@ -1,6 +1,6 @@
 //! The optional model of time: runs the simulated hosts and the production writer, read retry policy and
 //! peer routes over modeled threads, cores, links, handshakes and disks. It finds collapses, and its
-//! figures are estimates. See `docs/simulation.md`.
+//! figures are estimates. See `docs/internals/simulation.md`.
 //!
 //! `node` and `client` decide nothing: they call the state machines, charge CPU time, and move messages.
 

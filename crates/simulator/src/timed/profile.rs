@@ -1,4 +1,4 @@
-//! The hardware of a run. `docs/simulation.md` describes each key.
+//! The hardware of a run. `docs/internals/simulation.md` describes each key.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;

@@ -15,7 +15,7 @@ const LEADER_CHANGE_TIME: Duration = Duration::from_millis(400);
 const MIN_LINK_UTILIZATION: f64 = 0.7;
 const ENTRY_BYTES: usize = 50_000;
 
-/// Separates a missed target of `docs/threat-model.md` from a broken promise.
+/// Separates a missed target of `docs/reference/threat-model.md` from a broken promise.
 #[derive(Debug)]
 enum Failure {
     MissedTarget(String),

@@ -1,5 +1,5 @@
 //! Stored ledgers and issued receipts depend on these bytes. A change needs a new format version
-//! and an update of `docs/formats.md`.
+//! and an update of `docs/reference/formats.md`.
 
 use nuvale_types::encoding::encode;
 use nuvale_types::fixtures::{derive_host_key, derive_operator_key, sign_configuration_record};

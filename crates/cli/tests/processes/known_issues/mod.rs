@@ -1,4 +1,4 @@
-//! Tests of the README's known issues, each of which is expected to fail.
+//! Tests of the known issues, each of which is expected to fail.
 
 mod epoch_changes;
 mod log_gaps;

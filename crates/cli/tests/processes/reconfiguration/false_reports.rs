@@ -16,7 +16,7 @@ use nuvale_types::{Block, Committee, Domain, LedgerId, NodeId, SigningKey};
 use super::disaster::{destroy_site, format_export, format_removals, install_plan};
 use crate::support::{Invocation, Load, TestCluster, wait_until};
 
-/// The signed part of a report, as `docs/formats.md` specifies it.
+/// The signed part of a report, as `docs/reference/formats.md` specifies it.
 type Content = (u8, LedgerId, NodeId, Vec<u8>, Vec<Arc<Block>>, Vec<Arc<FullBlock>>);
 
 pub fn read_report(path: &Path, genesis: &Committee) -> (NodeId, Recovered) {

@@ -152,7 +152,7 @@ async fn a_client_that_was_killed_reports_the_loss_of_its_newest_checkpoint() {
     append.expect_error(1, LOSS_MESSAGE).await;
 }
 
-/// Every node is restored as in `docs/backup.md`, from a backup that precedes a change.
+/// Every node is restored as in `docs/operate/backup.md`, from a backup that precedes a change.
 #[tokio::test]
 async fn backups_from_before_a_known_epoch_resume_the_ledger() {
     let mut cluster = TestCluster::start(4).await;

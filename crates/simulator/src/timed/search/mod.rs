@@ -1,5 +1,5 @@
 //! Draws a workload and a fault schedule from a seed, simulates them on seven nodes, and checks the
-//! report against the requirements of `docs/simulation.md`.
+//! report against the requirements of `docs/internals/simulation.md`.
 
 mod faults;
 mod requirements;

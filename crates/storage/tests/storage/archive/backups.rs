@@ -2,7 +2,7 @@
 
 use super::*;
 
-/// In the order of `docs/backup.md`.
+/// In the order of `docs/operate/backup.md`.
 fn list_backup_names(tiers: &Tiers) -> Vec<String> {
     let entries = fs::read_dir(tiers.get_data_path("log")).unwrap();
     let mut names =

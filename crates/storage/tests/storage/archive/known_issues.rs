@@ -1,4 +1,4 @@
-//! Tests of the README's known issues of archives, each of which is expected to fail.
+//! Tests of the known issues of archives, each of which is expected to fail.
 
 use nuvale_test_support::expect_failure;
 
