@@ -3,7 +3,6 @@
 use std::fs::{File, OpenOptions};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -11,7 +10,7 @@ use nuvale_files::is_out_of_space;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
-use crate::counter_record::{HEADER_BYTES, MIRROR_START, PAGE_BYTES, Record, SLOT_BYTES};
+use crate::counter_record::{HEADER_BYTES, PAGE_BYTES, Record, SLOT_BYTES};
 
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -29,24 +28,25 @@ impl Slot {
     }
 }
 
-/// Each write is durable on return.
 pub(crate) struct PageWriter(pub File);
 
 impl PageWriter {
-    pub fn open(path: &Path) -> io::Result<Self> {
+    /// `flags` are added to those for direct writes.
+    pub fn open(path: &Path, flags: OFlags) -> io::Result<Self> {
         let open = |flags: OFlags| {
             OpenOptions::new().write(true).custom_flags(flags.bits() as i32).open(path)
         };
-        // Some file systems refuse O_DIRECT. O_DSYNC alone is as durable, and slower.
-        open(OFlags::DSYNC | OFlags::DIRECT).or_else(|_| open(OFlags::DSYNC)).map(Self)
+        // Some file systems refuse O_DIRECT. The page cache is as durable, and slower.
+        open(flags | OFlags::DIRECT).or_else(|_| open(flags)).map(Self)
     }
 
-    /// Later writes go through the page cache, and stay synchronous.
+    /// Later writes go through the page cache, and stay as durable.
     pub fn disable_direct_io(&self) -> io::Result<()> {
         Ok(fcntl_setfl(&self.0, fcntl_getfl(&self.0)? - OFlags::DIRECT)?)
     }
 
-    /// A file system that needs more alignment than a page has fails a direct write with `EINVAL`.
+    /// Durable on return if the file has `O_DSYNC`. A file system that needs more alignment than a page
+    /// has fails a direct write with `EINVAL`.
     pub fn write_pages(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         match self.0.write_all_at(bytes, offset) {
             Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => {
@@ -57,48 +57,28 @@ impl PageWriter {
         }
     }
 
-    /// R5: repeats a write that lacks space, as an overwrite can on a copy-on-write file system.
+    /// Like [`PageWriter::write_pages`], and waits for space.
     pub fn write_with_retries(&self, bytes: &[u8], offset: usize) -> io::Result<()> {
-        loop {
-            match self.write_pages(bytes, offset as u64) {
-                Err(error) if is_out_of_space(&error) => thread::sleep(FULL_DISK_RETRY_INTERVAL),
-                result => return result,
-            }
+        retry_on_full_disk(|| self.write_pages(bytes, offset as u64))
+    }
+
+    /// Writes each of `copies` at its offset, and makes all durable with one flush of the disk's cache.
+    pub fn write_copies_durably(&self, copies: [(&[u8], usize); 2]) -> io::Result<()> {
+        retry_on_full_disk(|| {
+            copies
+                .iter()
+                .try_for_each(|(bytes, offset)| self.write_pages(bytes, *offset as u64))?;
+            self.0.sync_data()
+        })
+    }
+}
+
+/// R5: repeats a `write` that lacks space, as an overwrite can on a copy-on-write file system.
+fn retry_on_full_disk(write: impl Fn() -> io::Result<()>) -> io::Result<()> {
+    loop {
+        match write() {
+            Err(error) if is_out_of_space(&error) => thread::sleep(FULL_DISK_RETRY_INTERVAL),
+            result => return result,
         }
-    }
-}
-
-/// Writes the mirror on a thread, so that a vote waits for it and for its slot at the same time.
-pub(crate) struct MirrorWriter {
-    /// Opened separately, because Linux reports a writeback error once per open file.
-    pub writer: Arc<PageWriter>,
-    records: mpsc::Sender<Record>,
-    results: mpsc::Receiver<io::Result<()>>,
-}
-
-impl MirrorWriter {
-    pub fn start(writer: PageWriter) -> io::Result<Self> {
-        let writer = Arc::new(writer);
-        let ((records, requests), (responses, results)) = (mpsc::channel(), mpsc::channel());
-        let thread_writer = writer.clone();
-        thread::Builder::new().name("counter-mirror".into()).spawn(move || {
-            for record in requests {
-                let slot = Slot::from_record(&record);
-                let result = thread_writer.write_with_retries(&slot.0[..PAGE_BYTES], MIRROR_START);
-                responses.send(result).ok();
-            }
-        })?;
-        Ok(Self { writer, records, results })
-    }
-
-    /// Runs `write_slot` while the mirror gets `record`. Returns once both have ended.
-    pub fn write_during(
-        &self,
-        record: Record,
-        write_slot: impl FnOnce() -> io::Result<()>,
-    ) -> io::Result<()> {
-        self.records.send(record).ok();
-        let slot_result = write_slot();
-        slot_result.and(self.results.recv().map_err(io::Error::other).flatten())
     }
 }
