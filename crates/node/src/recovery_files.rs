@@ -1,5 +1,6 @@
 //! What a node knows of disaster recoveries before its log shows them (C5).
 
+use std::cmp::Ordering;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use nuvale_api::epoch_file::{
     extend_from_file, get_planned_snapshot_file, get_recovery_block_file,
 };
 use nuvale_api::files::{FileError, FileErrorCause, check_exists, read_json_file};
-use nuvale_execution::{CommittedState, FullBlock, SnapshotId};
+use nuvale_execution::{FullBlock, Recovered, SnapshotId};
 use nuvale_types::encoding::decode;
 use nuvale_types::{Committee, Epoch, EpochChain, Height, PlannedSnapshot};
 
@@ -39,13 +40,13 @@ pub fn load_received_epochs(epochs: &mut EpochChain, data_directory: &Path) -> a
     }
 }
 
-/// C6: fails unless the recovery of the epoch of `state`, if any, has kept the block that `state` has committed.
+/// C6: fails unless the recovery of the epoch of `recovered`, if any, has kept the block that it has committed.
 pub fn check_commit_is_kept(
     cluster_file: &Path,
     epochs: &EpochChain,
-    state: &CommittedState,
+    recovered: &Recovered,
 ) -> anyhow::Result<()> {
-    let (epoch, tip) = (state.committee().epoch(), state.tip());
+    let (epoch, tip) = (recovered.state.committee().epoch(), recovered.state.tip());
     let Some(proof) = epochs.find_recovery_proof(epoch) else { return Ok(()) };
     let (end, height) = (&proof.certificate.header, tip.height);
     // Only the digests that lead to the signed header are authenticated.
@@ -63,13 +64,32 @@ pub fn check_commit_is_kept(
         height < kept_height || tip.digest == kept_digest,
         "it has committed block {height} of epoch {epoch}, which a recovery has dropped: {advice}"
     );
+    // The certified block is the first of its size or a descendant, and the plan has every later block.
+    let is_certified = |certified_size: u64| match tip.checkpoint.size.cmp(&certified_size) {
+        Ordering::Less => true,
+        Ordering::Equal => {
+            is_first_of_its_size(recovered) || get_recovery_block_file(cluster_file, epoch).exists()
+        }
+        Ordering::Greater => false,
+    };
     anyhow::ensure!(
-        tip.digest == kept_digest
-            || epochs.check_unproved_tail(epoch, tip.checkpoint, tip.checkpoint.size).is_ok(),
+        tip.digest == kept_digest || epochs.find_unproved_tail(epoch).is_none_or(is_certified),
         "it has committed block {height} of epoch {epoch}, which a recovery may have dropped: run \
          `nuvale recovery install` with that plan, whose blocks decide it; or {advice}"
     );
     Ok(())
+}
+
+/// Whether the committed tip is known to be the first block of its epoch with its checkpoint.
+fn is_first_of_its_size(recovered: &Recovered) -> bool {
+    let (state, blocks) = (&recovered.state, recovered.list_committed_blocks());
+    let parent_checkpoint = match (state.tip().height, &blocks[..]) {
+        (Height(0), _) => return true,
+        (Height(1), _) => state.committee().genesis_block().checkpoint,
+        (_, [.., parent, _]) => parent.header.checkpoint,
+        _ => return false,
+    };
+    parent_checkpoint != state.tip().checkpoint
 }
 
 /// Reads the blocks that `nuvale recovery install` saved for `logged_epoch` and later epochs.
@@ -114,8 +134,8 @@ pub fn read_planned_snapshot_id(
 
 #[cfg(test)]
 mod tests {
+    use nuvale_execution::Replay;
     use nuvale_execution::fixtures::{Branch, ChainBuilder};
-    use nuvale_test_support::expect_failure;
     use nuvale_types::encoding::encode;
     use nuvale_types::fixtures::{build_committee, derive_operator_key, sign_configuration_record};
     use nuvale_types::{ControlRecord, OperatorId, RecoveryPlan};
@@ -165,19 +185,14 @@ mod tests {
             let bytes = encode(&blocks[1..].to_vec());
             std::fs::write(get_recovery_block_file(&cluster_file, Epoch(0)), bytes).unwrap();
         }
-        [first, second, third, with_entry, at_plan_height, without_entry]
-            .map(|it| check_commit_is_kept(&cluster_file, &epochs, &it.state).is_ok())
+        [first, second, third, with_entry, at_plan_height, without_entry].map(|it| {
+            check_commit_is_kept(&cluster_file, &epochs, &Replay::new(it.state).finish()).is_ok()
+        })
     }
 
     #[test]
     fn the_blocks_of_a_plan_decide_a_commit_in_its_uncertified_tail() {
         assert_eq!(check_states(true), [true, true, true, false, false, false]);
-        assert_eq!(check_states(false)[..5], [true, false, true, false, false]);
-    }
-
-    /// A known issue.
-    #[test]
-    fn a_dropped_block_without_entries_is_refused_without_the_blocks_of_the_plan() {
-        expect_failure(!check_states(false)[5]);
+        assert_eq!(check_states(false), [true, false, true, false, false, false]);
     }
 }

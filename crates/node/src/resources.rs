@@ -23,6 +23,7 @@ use crate::enclave::{
 use crate::events::{Event, EventSender};
 use crate::health::{SharedHealth, StartStep};
 use crate::identity::{IdentityCheck, MismatchError};
+use crate::join::install_planned_state;
 use crate::listener::{bind_listener, derive_listen_address};
 use crate::membership::find_outgoing_committee;
 use crate::recovery_files::{check_commit_is_kept, load_received_epochs};
@@ -107,9 +108,21 @@ impl Resources {
         // A part of the history is a prefix of the next part, unless its epoch has ended in between.
         let history = storage.history.iter();
         let history = history.filter(|it| it.state().committee().epoch() < it.target().epoch);
-        for state in history.map(|writer| writer.state()).chain([&storage.recovered.state]) {
-            check_commit_is_kept(&options.directory.get_cluster_file(), &epochs, state)
+        let cluster_file = options.directory.get_cluster_file();
+        for recovered in history.map(|writer| writer.recovered()).chain([&storage.recovered]) {
+            check_commit_is_kept(&cluster_file, &epochs, recovered)
                 .with_context(|| format!("cannot use the log in {:?}", options.data_directory))?;
+        }
+        if storage.is_state_unconfirmed() && !storage.ledger.has_gap_in_last_part() {
+            if install_planned_state(&mut storage, &epochs, &cluster_file, &options.data_directory)?
+            {
+                drop(storage);
+                return Self::open(options, retained_lock, events, health);
+            }
+            tracing::warn!(
+                "the log was replayed past a signed loss, so the node signs nothing until it has joined, \
+                 which needs [join] enabled and a quorum of peers, or a recovery plan from its report"
+            );
         }
         // The log may show that the keys were replaced.
         options.build_check(&epochs).check_host_key(options.host_key.public_key())?;
@@ -263,6 +276,7 @@ impl NodeOptions {
             replay_progress,
             deferrable_parts,
             repairs_log_gaps: true,
+            installed_loss_directory: Some(self.directory.get_cluster_file().with_file_name(".")),
             ..self.settings.get_storage_options(self.node_id)
         };
         let storage = nuvale_storage::open_retaining_lock(

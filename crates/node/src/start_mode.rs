@@ -1,13 +1,15 @@
 //! What the replay of the log has left for one run of the node to do.
 
-use nuvale_storage::{DeferredReplay, Ledger};
+use nuvale_storage::Storage;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StartMode {
     pub history_task: HistoryTask,
     /// Whether the last part of the log takes no appends, so that an `IdleReplica` runs.
     pub is_idle: bool,
-    /// J3: set if that part is a placeholder, which any snapshot of at least this size replaces.
+    /// J7: whether that part continues the `resume` of a signed loss, so that the node must join.
+    pub is_state_unconfirmed: bool,
+    /// J3: set for such a part and for a placeholder, which any snapshot of at least this size replaces.
     pub min_snapshot_size: Option<u64>,
 }
 
@@ -23,14 +25,18 @@ pub enum HistoryTask {
 }
 
 impl StartMode {
-    pub fn new(ledger: &Ledger, deferred_replays: &[DeferredReplay]) -> Self {
-        let history_task = match deferred_replays {
+    pub fn new(storage: &Storage) -> Self {
+        let Storage { ledger, deferred_replays, recovered, .. } = storage;
+        let history_task = match deferred_replays[..] {
             _ if ledger.has_log_gaps() => HistoryTask::RepairLogGaps,
             [] => HistoryTask::Backfill,
             _ => HistoryTask::ReplayDeferredParts,
         };
         let min_snapshot_size = deferred_replays.last().and_then(|replay| replay.min_snapshot_size);
+        let is_state_unconfirmed = storage.is_state_unconfirmed();
+        let min_snapshot_size = min_snapshot_size
+            .max(is_state_unconfirmed.then_some(recovered.state.frontier().size()));
         let is_idle = min_snapshot_size.is_some() || ledger.has_gap_in_last_part();
-        Self { history_task, is_idle, min_snapshot_size }
+        Self { history_task, is_idle, is_state_unconfirmed, min_snapshot_size }
     }
 }

@@ -9,6 +9,7 @@ mod boundary_blocks;
 mod copies;
 mod deferred_replay;
 mod snapshot_file;
+mod split;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -24,6 +25,9 @@ use deferred_replay::{remove_placeholders, replay_or_defer};
 pub use snapshot_file::install_join_snapshot;
 pub(crate) use snapshot_file::{encode_snapshot_file, list_snapshot_paths};
 use snapshot_file::{load_join_snapshots, write_join_snapshot};
+pub(crate) use split::FailedReplay;
+use split::finish_splits;
+pub use split::{LOSS_FILE_EXTENSION, list_loss_files, read_loss_file};
 
 use crate::file_id::{INDEX_DIRECTORY, LOG_DIRECTORY};
 use crate::layout::LogPart;
@@ -47,9 +51,14 @@ pub(crate) fn open_stores(
     on_durable: impl FnMut(Result<u64, StorageError>) + Send + 'static,
 ) -> Result<(Store, Vec<HistoryWriter>, Vec<DeferredReplay>), StorageError> {
     remove_placeholders(data_directory)?;
+    finish_splits(data_directory)?;
     let snapshots = load_join_snapshots(data_directory, &genesis)?;
     let (mut stores, deferred): (Vec<_>, Vec<_>) =
         replay_parts(data_directory, &lock, &genesis, &snapshots, &options)?.into_iter().unzip();
+    if finish_splits(data_directory)? {
+        drop((stores, deferred));
+        return open_stores(data_directory, lock, genesis, options, on_durable);
+    }
     let last_store = stores.pop().expect("a log has a first part");
     // J6: the state of an inserted part lacks `closed_until`, so no node may vote from it.
     let parts = [LogPart::First].into_iter().chain(snapshots.iter().map(|(part, _)| *part));
@@ -63,13 +72,6 @@ pub(crate) fn open_stores(
         drop((stores, last_store, deferred));
         remove_joined_part(data_directory, last_part)?;
         return open_stores(data_directory, lock, genesis, options, on_durable);
-    }
-    // A snapshot from before the first close lacks none, and release 0.7.0 may have voted from it.
-    if let Some((last_part, snapshot)) = snapshots.last()
-        && last_part.is_inserted()
-        && snapshot.state().close_state().has_close()
-    {
-        return Err(StorageError::UnusableJoinSnapshot(data_directory.join(LOG_DIRECTORY)));
     }
     let (mut history, mut writers) = (None, Vec::new());
     let (mut part, history_count) = (LogPart::First, stores.len());

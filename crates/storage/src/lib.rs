@@ -48,7 +48,8 @@ pub use error::StorageError;
 pub use evidence::{EvidenceStore, read_stored_evidence};
 pub use file::create_directory;
 pub use join::{
-    DeferrableParts, DeferredReplay, HistoryWriter, OpenedLogPart, install_join_snapshot,
+    DeferrableParts, DeferredReplay, HistoryWriter, LOSS_FILE_EXTENSION, OpenedLogPart,
+    install_join_snapshot, list_loss_files, read_loss_file,
 };
 pub use ledger::{
     BlockPage, BlockSpan, CertifiedGroup, CopyVerifier, HistoryScan, HistoryStatus, Holding,
@@ -82,6 +83,14 @@ pub struct Storage {
     pub history: Vec<HistoryWriter>,
     /// Of the parts that appear empty, oldest first. If there is any, nothing may be appended to `history`.
     pub deferred_replays: Vec<DeferredReplay>,
+}
+
+impl Storage {
+    /// J7: whether the last part of the log continues the `resume` of a signed loss. Nothing then confirms the
+    /// stream heads and `closed_until` of `recovered`, so the node must not vote from it.
+    pub fn is_state_unconfirmed(&self) -> bool {
+        self.history.last().is_some_and(HistoryWriter::is_target_inserted)
+    }
 }
 
 /// Holds the lock of one data directory between calls of [`open_retaining_lock`].

@@ -1,3 +1,4 @@
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,6 +47,9 @@ pub struct StorageOptions {
     /// up to those blocks. It is off because the caller must then append nothing, supply the blocks, call
     /// [`crate::Ledger::close_log_gaps`] and open the directory again.
     pub repairs_log_gaps: bool,
+    /// J7: a replay that lacks a block looks for a signed loss here, and in `log/`. It then splits the log at that
+    /// loss, despite `refuses_lost_records` and `repairs_log_gaps`.
+    pub installed_loss_directory: Option<PathBuf>,
 }
 
 impl Default for StorageOptions {
@@ -65,6 +69,7 @@ impl Default for StorageOptions {
             deferrable_parts: DeferrableParts::None,
             defers_after_one_retry: false,
             repairs_log_gaps: false,
+            installed_loss_directory: None,
         }
     }
 }

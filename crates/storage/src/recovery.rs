@@ -2,13 +2,14 @@
 
 use std::collections::HashSet;
 
-use nuvale_execution::{CommittedState, Recovered};
+use nuvale_execution::{BlockKey, CommittedState, Recovered, Replay};
 use nuvale_types::{BlockRef, Epoch};
 
 use crate::archive::ArchiveWriter;
 use crate::file::{remove_file, write_atomically};
 use crate::file_id::FileId;
 use crate::index::{Index, IndexFiles};
+use crate::join::FailedReplay;
 use crate::log::{Catalog, RecordedEnd, SegmentDirectory, read_end_file, write_end_file};
 use crate::log_gap::LogGap;
 use crate::replay_progress::ReplayShare;
@@ -50,6 +51,15 @@ struct CompleteReplay {
     last_write: Vec<RawRecord>,
 }
 
+/// What a failed replay leaves for the next attempt.
+#[derive(Default)]
+struct ReplayEnd {
+    /// If set, the next replay ends there.
+    gap: Option<LogGap>,
+    /// The last committed block.
+    tip: BlockKey,
+}
+
 /// The log continues `initial_state`.
 pub(crate) fn recover(
     segments: &SegmentDirectory,
@@ -58,7 +68,7 @@ pub(crate) fn recover(
     options: &StorageOptions,
 ) -> Result<Recovery, StorageError> {
     let index_files = IndexFiles::open(segments)?;
-    let (mut has_lost_records, mut gap) = (false, None);
+    let (mut has_lost_records, mut end) = (false, ReplayEnd::default());
     let mut corrected_indexes = Vec::new();
     let CompleteReplay { replayer, mut damage, log_end, snapshot_bounds, last_write } = loop {
         let mut snapshot = load_snapshot(&index_files, segments, initial_state)?;
@@ -77,7 +87,7 @@ pub(crate) fn recover(
         let (mut share, tip) =
             (options.replay_progress.start_replay(total_bytes), initial_state.tip());
         let result =
-            replay_log(snapshot, tip, segments, &index_files, options, &mut share, &mut gap);
+            replay_log(snapshot, tip, segments, &index_files, options, &mut share, &mut end);
         match (result, &mut archive_writer) {
             (Ok(Some(replay)), _) => {
                 share.finish_replay();
@@ -95,15 +105,27 @@ pub(crate) fn recover(
                     share.cancel_replay();
                     continue;
                 }
-                record_loss(segments, options, &format!("cannot replay segment {index}: {error}"))?;
+                let (epochs, offset) = (initial_state.epochs(), LogOffset::from_segment(index));
+                let (tip, failed_offset, scan_offset) = (end.tip, offset, offset);
+                let failed = FailedReplay { segments, epochs, tip, failed_offset, scan_offset };
+                let cause = format!("cannot replay segment {index}: {error}");
+                let is_split = failed.copy_records_after_loss(options)?;
+                match is_split {
+                    true => segments.write_loss_marker(&cause)?,
+                    false => record_loss(segments, options, &cause)?,
+                }
                 truncate_archived_log(index, writer, segments, &index_files, initial_state)?;
-                gap = None;
+                if is_split {
+                    write_end_file(segments, offset)?;
+                }
+                end.gap = None;
             }
             (Err(error), _) => return Err(error),
         }
         share.cancel_replay();
         has_lost_records = true;
     };
+    let gap = end.gap;
     if let Some(gap) = &gap {
         damage.retain(|damage| !gap.contains_damage(damage));
     } else if let Some(cause) = find_truncation(segments, log_end)? {
@@ -226,7 +248,7 @@ fn clear_index(files: &IndexFiles, state: &CommittedState) -> Result<Snapshot, S
 }
 
 /// Returns `None` after removing what made the replay fail: a segment, the end of the log, or the
-/// snapshot. It may set `gap` instead, at which the next replay ends.
+/// snapshot. It may set `end.gap` instead.
 fn replay_log(
     snapshot: Snapshot,
     initial_tip: BlockRef,
@@ -234,17 +256,17 @@ fn replay_log(
     files: &IndexFiles,
     options: &StorageOptions,
     progress: &mut ReplayShare<'_>,
-    gap: &mut Option<LogGap>,
+    end: &mut ReplayEnd,
 ) -> Result<Option<CompleteReplay>, StorageError> {
     let (expected_end, mut snapshot_bounds) = (snapshot.log_end, snapshot.get_bounds());
     let mut snapshot_writer = SnapshotWriter::new(files, segments.log_id);
     let mut scanner = LogScanner::new(segments.clone(), snapshot.replay_offset);
-    if let Some(gap) = gap {
+    if let Some(gap) = &end.gap {
         scanner = scanner.stop_at(gap.replay_end);
     }
     let mut replayer = Replayer::new(snapshot, initial_tip);
     let (mut damage, mut last_write) = (Vec::new(), Vec::<RawRecord>::new());
-    let mut is_disk_full = false;
+    let (mut is_disk_full, mut last_commit_end) = (false, LogOffset::START);
     for item in &mut scanner {
         // The index of a short replay fits in memory, so the node can serve reads and evict files.
         let is_short =
@@ -256,6 +278,7 @@ fn replay_log(
             let result = write().inspect_err(|_| is_disk_full = true);
             if is_short { ignore_full_disk(result) } else { result }
         };
+        end.tip = replayer.replay.state().get_epoch_and_height();
         match item? {
             LogItem::Record(record) => {
                 // A start that is killed continues from here. A later segment shows that the earlier
@@ -279,15 +302,37 @@ fn replay_log(
                     if offset.segment < segments.tiers.get_archived_files().get_segment_end() {
                         return Err(StorageError::UnusableArchive(format!("{offset}: {error}")));
                     }
-                    record_loss(segments, options, &format!("cannot replay {offset}: {error}"))?;
-                    *gap = (options.repairs_log_gaps)
+                    let cause = format!("cannot replay {offset}: {error}");
+                    let failed = FailedReplay {
+                        segments,
+                        epochs: replayer.replay.state().epochs(),
+                        tip: end.tip,
+                        failed_offset: offset,
+                        scan_offset: replayer.index.committed_end,
+                    };
+                    if Replay::is_missing_record(&error)
+                        && failed.copy_records_after_loss(options)?
+                    {
+                        segments.write_loss_marker(&cause)?;
+                        let part_end = find_part_end(replayer, last_commit_end, &damage);
+                        if part_end.unwrap_or(offset) < expected_end {
+                            Snapshot::remove(files)?;
+                        }
+                        segments.end_log_at(part_end.unwrap_or(offset))?;
+                        return Ok(None);
+                    }
+                    record_loss(segments, options, &cause)?;
+                    end.gap = (options.repairs_log_gaps)
                         .then(|| LogGap::from_failed_replay(replayer, &record, &damage))
                         .flatten();
-                    if gap.is_none() {
+                    if end.gap.is_none() {
                         tracing::error!(%offset, "moving the rest of the log to damaged/");
                         segments.set_aside_from(offset)?;
                     }
                     return Ok(None);
+                }
+                if replayer.replay.state().get_epoch_and_height() > end.tip {
+                    last_commit_end = record.extent.get_end();
                 }
                 let get_write_start = |it: &RawRecord| (it.extent.offset.segment, it.write_start);
                 if last_write.last().map(get_write_start) != Some(get_write_start(&record)) {
@@ -297,7 +342,8 @@ fn replay_log(
             }
             LogItem::Damage(found) if evict_damaged_segment(segments, &found)? => return Ok(None),
             LogItem::Damage(found) => {
-                if damage.is_empty() {
+                // A refusal waits for the end of the replay, because the damage may be a signed loss.
+                if damage.is_empty() && !options.refuses_lost_records {
                     record_loss(segments, options, &found.to_string())?;
                 }
                 damage.push(found);
@@ -307,6 +353,9 @@ fn replay_log(
         if replayer.index.is_flush_due() {
             write_index(&mut || replayer.flush_pages(|run| files.write_run(run)))?;
         }
+    }
+    if let Some(found) = damage.first().filter(|_| options.refuses_lost_records) {
+        return Err(StorageError::LostRecords(found.to_string()));
     }
     let log_end = scanner.offset();
     if log_end < expected_end || !segments.contains(expected_end)? {
@@ -319,6 +368,23 @@ fn replay_log(
         return Ok(None);
     }
     Ok(Some(CompleteReplay { replayer, damage, log_end, snapshot_bounds, last_write }))
+}
+
+/// J7: the start of the first damage after all records that lead to a commit or extend the committed chain.
+fn find_part_end(
+    replayer: Replayer,
+    last_commit_end: LogOffset,
+    damage: &[Damage],
+) -> Option<LogOffset> {
+    let mut recovered = replayer.replay.finish();
+    remove_orphans(&mut recovered);
+    let extents =
+        recovered.uncommitted_blocks.iter().filter_map(|it| replayer.catalog.find_extent(it));
+    let used_end = (extents.map(|extent| extent.get_end()))
+        .fold(last_commit_end.max(replayer.index.committed_end), LogOffset::max);
+    let mut starts =
+        damage.iter().map(|it| it.start.max(LogOffset::from_segment(it.start.segment)));
+    starts.find(|start| *start >= used_end)
 }
 
 /// Removes the local segment with `damage` if the archive has it intact, and returns whether so.

@@ -67,6 +67,11 @@ impl Tiers {
         self.data_directory.is_some()
     }
 
+    /// The data directory, which must exist, and the part.
+    pub fn get_part_location(&self) -> (&Path, LogPart) {
+        (self.data_directory.as_deref().expect("the log has a data directory"), self.part)
+    }
+
     /// Of the join snapshot that this part continues.
     pub fn list_snapshot_paths(&self) -> impl Iterator<Item = PathBuf> {
         self.data_directory.iter().flat_map(|it| crate::join::list_snapshot_paths(it, self.part))

@@ -12,6 +12,7 @@ use super::service::{JoinClient, ReceivedReply};
 use crate::events::EventSender;
 use crate::membership::Membership;
 use crate::progress::SharedStatus;
+use crate::start_mode::StartMode;
 
 /// J3: a node that is behind and gains no entry for this long joins at any lag, because its peers may
 /// have the missing blocks only in unreachable archives. It doubles with each gap in the history.
@@ -23,11 +24,17 @@ pub struct AdoptedSnapshot(Arc<OnceLock<JoinSnapshot>>);
 
 impl AdoptedSnapshot {
     /// Call it once the consensus thread has stopped. Returns whether an adoption stopped it.
-    pub fn install(&self, data_directory: &Path, status: &SharedStatus) -> anyhow::Result<bool> {
+    pub fn install(
+        &self,
+        data_directory: &Path,
+        status: &SharedStatus,
+        mode: StartMode,
+    ) -> anyhow::Result<bool> {
         let Some(snapshot) = self.0.get() else { return Ok(false) };
         // J3: a replica that has caught up while it stopped may have voted, and keeps its log.
-        if status.get_status().committed_size < snapshot.state().frontier().size()
-            && !status.is_serving()
+        if mode.is_state_unconfirmed
+            || status.get_status().committed_size < snapshot.state().frontier().size()
+                && !status.is_serving()
         {
             install_join_snapshot(data_directory, snapshot)?;
         }
@@ -42,8 +49,7 @@ pub struct Adoption {
     /// The earlier joins whose history is incomplete. With any, only a stall causes another join, so
     /// that a node which cannot keep up with the appends does not join again at every start.
     pub gap_count: u32,
-    /// Set while the replica is idle: the node then joins from any snapshot of at least this size.
-    pub min_snapshot_size: Option<u64>,
+    pub mode: StartMode,
     pub membership: Membership,
     pub status: SharedStatus,
     pub events: EventSender,
@@ -73,7 +79,8 @@ impl Adoption {
                 0 => self.min_lag_entries,
                 _ => u64::MAX,
             };
-            let min_size = match self.min_snapshot_size {
+            let min_size = match self.mode.min_snapshot_size {
+                Some(size) if self.mode.is_state_unconfirmed => size,
                 Some(size) => size.max(status.committed_size + 1),
                 None => committed_size.saturating_add(min_lag_entries),
             };

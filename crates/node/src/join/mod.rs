@@ -5,6 +5,7 @@ mod adoption;
 mod backfill;
 mod deferred_replay;
 mod loss_exchange;
+mod planned_state;
 mod service;
 mod signed_losses;
 
@@ -17,10 +18,12 @@ pub use self::adoption::{AdoptedSnapshot, Adoption};
 pub use self::backfill::Backfill;
 pub use self::deferred_replay::{IdleReplica, run_deferred_replays};
 pub use self::loss_exchange::LossExchange;
+pub use self::planned_state::install_planned_state;
 pub use self::service::{JoinClient, JoinService, ReceivedReply};
 pub use self::signed_losses::{SignedLosses, get_installed_loss_file, read_resume_states};
 use crate::recovery_files::read_planned_snapshot_id;
 use crate::resources::NodeOptions;
+use crate::start_mode::StartMode;
 
 /// Returns `None` if the node must catch up block by block.
 pub fn build_joiner(
@@ -28,9 +31,12 @@ pub fn build_joiner(
     epochs: &EpochChain,
     recovered: &Recovered,
     counter: &Counter,
+    mode: StartMode,
     now: Timestamp,
 ) -> anyhow::Result<Option<Joiner>> {
-    if !options.settings.join.enabled || !may_join(recovered, counter) {
+    if !options.settings.join.enabled
+        || !(mode.is_state_unconfirmed || may_join(recovered, counter))
+    {
         return Ok(None);
     }
     let planned_id = read_planned_snapshot_id(&options.directory.get_cluster_file(), epochs)?;

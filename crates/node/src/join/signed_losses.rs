@@ -4,21 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use nuvale_api::epoch_file::get_accepted_loss_file;
 use nuvale_api::files::{check_exists, read_json_file, replace_file_with_mode};
 use nuvale_execution::{
-    CommittedState, JoinSnapshot, LostRange, LostRanges, MAX_LOSS_BYTES, SignedLoss, SnapshotId,
+    CommittedState, JoinSnapshot, LostRange, LostRanges, SignedLoss, SnapshotId,
 };
-use nuvale_types::encoding::{decode, encode};
+use nuvale_storage::{LOSS_FILE_EXTENSION, list_loss_files, read_loss_file};
+use nuvale_types::encoding::encode;
 use nuvale_types::{AcceptedLoss, Digest, Epoch, EpochChain};
 use parking_lot::Mutex;
 
-const FILE_EXTENSION: &str = "loss";
-
 /// Where `nuvale recovery install` saves the loss whose declaration has `digest`.
 pub fn get_installed_loss_file(cluster_file: &Path, digest: Digest) -> PathBuf {
-    cluster_file.with_extension(format!("recovery-{digest}.{FILE_EXTENSION}"))
+    cluster_file.with_extension(format!("recovery-{digest}.{LOSS_FILE_EXTENSION}"))
 }
 
 /// Each is verified.
@@ -37,18 +36,6 @@ struct State {
     /// The files that need no further read.
     loaded_paths: BTreeSet<PathBuf>,
     saved_digests: BTreeSet<Digest>,
-}
-
-fn list_loss_files(directory: &Path) -> Vec<PathBuf> {
-    let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
-    let paths = entries.map(|entry| entry.path());
-    paths.filter(|path| path.extension().is_some_and(|it| it == FILE_EXTENSION)).collect()
-}
-
-fn read_loss_file(path: &Path) -> anyhow::Result<SignedLoss> {
-    let length = std::fs::metadata(path)?.len();
-    ensure!(length <= MAX_LOSS_BYTES as u64, "it has {length} bytes, above {MAX_LOSS_BYTES}");
-    Ok(decode(&std::fs::read(path)?)?)
 }
 
 /// Releases 0.5.0 to 0.7.0 signed only heights, with the plan that ended `epoch`.
@@ -121,7 +108,7 @@ impl SignedLosses {
         if self.state.lock().loaded_paths.contains(&path) {
             return None;
         }
-        let loss = read_loss_file(&path);
+        let loss = read_loss_file(&path).map_err(anyhow::Error::from);
         if loss.as_ref().is_ok_and(|it| it.declaration.epoch > epochs.current().epoch()) {
             return None;
         }
@@ -149,7 +136,7 @@ impl SignedLosses {
     pub(super) fn save_files(&self) -> std::io::Result<()> {
         for (digest, loss) in self.list_losses() {
             if !self.state.lock().saved_digests.contains(&digest) {
-                let path = self.directory.join(format!("{digest}.{FILE_EXTENSION}"));
+                let path = self.directory.join(format!("{digest}.{LOSS_FILE_EXTENSION}"));
                 replace_file_with_mode(&path, 0o600, &encode(&loss))?;
                 self.state.lock().saved_digests.insert(digest);
             }

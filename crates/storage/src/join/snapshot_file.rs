@@ -97,7 +97,7 @@ fn read_snapshot_file(path: &Path) -> Result<Option<Vec<u8>>, StorageError> {
 }
 
 /// Returns `None` if no copy is intact.
-fn read_join_snapshot(
+pub(super) fn read_join_snapshot(
     data_directory: &Path,
     part: LogPart,
     genesis: &Committee,

@@ -135,7 +135,6 @@ fn a_part_after_a_loss_never_replaces_the_joined_part() {
     assert_eq!(node.storage.recovered.state.tip().height, Height(212));
 }
 
-/// Release 0.7.0, which had no close, could leave a part after a loss as the last one.
 #[test]
 fn a_part_after_a_close_and_a_loss_never_replaces_a_deleted_join_snapshot() {
     for (has_close, has_joined_segment) in [(true, true), (true, false), (false, false)] {
@@ -148,8 +147,8 @@ fn a_part_after_a_close_and_a_loss_never_replaces_a_deleted_join_snapshot() {
             fs::remove_file(directory.path().join(name)).unwrap();
         }
         match nuvale_storage::open(directory.path(), build_genesis(), build_options(), drop) {
-            Ok(_) => assert!(!has_close, "has_joined_segment is {has_joined_segment}"),
-            Err(StorageError::UnusableJoinSnapshot(_)) if has_close => {}
+            Ok(storage) => assert!(!has_joined_segment && storage.is_state_unconfirmed()),
+            Err(StorageError::UnusableJoinSnapshot(_)) if has_joined_segment => {}
             Err(error) => panic!("{error}"),
         }
     }

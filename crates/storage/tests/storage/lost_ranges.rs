@@ -4,7 +4,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use nuvale_execution::{CommittedState, JoinSnapshot, LostRange, LostRanges};
+use nuvale_execution::{
+    CommittedState, JoinSnapshot, LossDeclaration, LostRange, LostRanges, SignedLoss,
+};
 use nuvale_storage::{RecordKind, StorageError, StorageOptions, install_join_snapshot};
 use nuvale_types::Epoch;
 use nuvale_types::merkle::{SubtreeSource, prove_inclusion, verify_inclusion};
@@ -274,4 +276,106 @@ fn a_segment_that_is_put_back_ends_the_gap_of_its_lost_blocks() {
     let node = open_with_loss(directory.path(), &build_lost_ranges(&history, true));
     history.assert_matches(&node.storage.ledger);
     assert_eq!(node.storage.ledger.list_history_gaps(), []);
+}
+
+/// Saves the loss as a node does. A replay checks no signatures.
+fn save_loss(history: &History, directory: &Path) -> Arc<LostRanges> {
+    let (lost, resume) =
+        (build_lost_ranges(history, true), build_snapshot(history, LOST_INDEXES.end));
+    let (ledger_id, ranges) = (resume.state().epochs().ledger_id(), lost.get_ranges().to_vec());
+    let loss = SignedLoss {
+        declaration: LossDeclaration { ledger_id, epoch: Epoch(0), ranges },
+        signatures: Vec::new(),
+        snapshots: vec![JoinSnapshot::from_state(resume.state().clone()).encode()],
+    };
+    fs::write(directory.join("log/first.loss"), nuvale_types::encoding::encode(&loss)).unwrap();
+    lost
+}
+
+fn write_damaged_backup(history: &History, directory: &Path) -> Arc<LostRanges> {
+    write_damaged_log(history, directory);
+    fs::remove_dir_all(directory.join("index")).unwrap();
+    save_loss(history, directory)
+}
+
+#[test]
+fn a_replay_splits_the_log_at_a_signed_loss_and_keeps_every_other_entry() {
+    let history = build_history();
+    for (refuses_lost_records, repairs_log_gaps) in [(false, true), (true, false)] {
+        let directory = tempdir().unwrap();
+        let lost = write_damaged_backup(&history, directory.path());
+        for _ in 0..2 {
+            let options =
+                StorageOptions { refuses_lost_records, repairs_log_gaps, ..build_options() };
+            let mut node = TestNode::open(directory.path(), options);
+            node.storage.apply_lost_ranges(&lost);
+            assert!(node.storage.is_state_unconfirmed());
+            assert_eq!(node.get_size(), history.leaves.len() as u64);
+            assert_only_lost_entries_are_refused(&history, &node);
+        }
+        // A restored backup supplies the lost blocks.
+        let mut node = open_with_loss(directory.path(), &lost);
+        node.storage.history[0].append_commits(&history.commits[LOST_INDEXES]).unwrap();
+        history.assert_matches(&node.storage.ledger);
+    }
+}
+
+/// Each crash leaves some of the new part's files in its staging directory, and a prefix of the original log.
+#[test]
+fn an_interrupted_split_loses_no_entry() {
+    let (history, original) = (build_history(), tempdir().unwrap());
+    let lost = write_damaged_backup(&history, original.path());
+    let split = copy_directory(original.path());
+    drop(TestNode::open(split.path(), build_options()));
+    let names = fs::read_dir(split.path().join("log")).unwrap().map(|it| it.unwrap().file_name());
+    let names = Vec::from_iter(names.filter(|name| name.to_string_lossy().starts_with("join")));
+    assert!(names.len() > 3, "{names:?}");
+    for (extension, staged_count, moved_count, segment_count) in
+        [("splitting", 2, 0, 1000), ("split", names.len(), 0, 4), ("split", names.len(), 2, 4)]
+    {
+        let directory = copy_directory(original.path());
+        let staging_path = directory.path().join(format!("log/join000000e0h30.{extension}/log"));
+        fs::create_dir_all(&staging_path).unwrap();
+        for (index, name) in names[..staged_count].iter().enumerate() {
+            let target = if index < moved_count {
+                directory.path().join("log")
+            } else {
+                staging_path.clone()
+            };
+            fs::copy(split.path().join("log").join(name), target.join(name)).unwrap();
+        }
+        (segment_count..1000)
+            .for_each(|it| drop(fs::remove_file(get_segment_path(directory.path(), it))));
+        let node = open_with_loss(directory.path(), &lost);
+        assert_eq!(node.get_size(), history.leaves.len() as u64);
+        assert_only_lost_entries_are_refused(&history, &node);
+    }
+}
+
+/// Peers have that block, and this log may have the only copy of the lost ones.
+#[test]
+fn damage_before_a_signed_loss_does_not_split_the_log() {
+    let (history, directory) = (build_history(), tempdir().unwrap());
+    history.write_to(directory.path(), 0);
+    save_loss(&history, directory.path());
+    let mut records = read_records(directory.path());
+    records.retain(|record| record.kind == RecordKind::Block);
+    damage_record(directory.path(), &records[10]);
+    let options = StorageOptions { repairs_log_gaps: true, ..build_options() };
+    let node = TestNode::open(directory.path(), options);
+    assert!(node.storage.ledger.has_gap_in_last_part() && node.storage.history.is_empty());
+}
+
+#[test]
+fn a_part_of_the_history_is_split_below_the_joined_part() {
+    let (history, directory) = (build_history(), tempdir().unwrap());
+    let lost = write_damaged_backup(&history, directory.path());
+    install_join_snapshot(directory.path(), &build_snapshot(&history, history.commits.len()))
+        .unwrap();
+    let mut node = open_with_loss(directory.path(), &lost);
+    let mut history = history;
+    history.add_blocks(1);
+    node.commit(&history.commits[history.commits.len() - 1..]);
+    assert!(!node.storage.is_state_unconfirmed());
+    assert_only_lost_entries_are_refused(&history, &node);
 }

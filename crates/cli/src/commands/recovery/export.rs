@@ -57,10 +57,15 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
     let losses =
         SignedLosses::load_files(&cluster_file, &data_directory, &storage.ledger.get_epochs());
     storage.apply_lost_ranges(&losses.get_ranges());
+    let unconfirmed_cause = storage.is_state_unconfirmed().then(|| {
+        UnprovedLog::Storage(
+            "its log was replayed past a signed loss, and it has not joined since".into(),
+        )
+    });
     let Storage { recovered, ledger, .. } = storage;
     let (counter, attachments) =
         load_counter(location, enclave_socket.as_deref(), recovered.state.epochs())?;
-    let counter = find_lost_writes(location)?.map_or(counter, Err);
+    let counter = unconfirmed_cause.or(find_lost_writes(location)?).map_or(counter, Err);
     let later_proofs = read_later_proofs(location, recovered.state.epochs())
         .context("cannot use the node's saved epochs; replace the file with another party's copy")
         .or_usage_error()?;
@@ -172,6 +177,9 @@ fn open_log(
         // The report lists the positions of a deferred part as missing.
         deferrable_parts: DeferrableParts::History,
         defers_after_one_retry: skip_archive,
+        installed_loss_directory: Some(
+            location.get_directory().get_cluster_file().with_file_name("."),
+        ),
         ..StorageOptions::default()
     };
     Ok(nuvale_storage::open(&path, genesis, options, drop)?)

@@ -39,7 +39,10 @@ pub fn install_plan(options: &ProposalOptions) -> anyhow::Result<()> {
     }
     let cluster_file = options.cluster.get_cluster_file();
     install_loss(&proposal, &cluster_file)?;
-    if !proposal.carried_blocks().is_empty() {
+    // C6: an empty list shows a node that the plan has dropped no block below its own.
+    if !proposal.carried_blocks().is_empty()
+        || epochs.find_unproved_tail(plan.header.epoch).is_some()
+    {
         let next = &plan.record.change;
         save_blocks(
             &cluster_file,

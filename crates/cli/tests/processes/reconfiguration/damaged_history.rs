@@ -370,13 +370,28 @@ async fn remove_index_of_damaged_log() -> TestCluster {
     cluster
 }
 
-/// The replay of the log ends at its damage.
+/// Only this backup remains, so no peer has the entries after the loss, or attests a snapshot.
 #[tokio::test]
-async fn known_issue_a_backup_with_damaged_lost_blocks_gives_a_recovery_report() {
-    let cluster = remove_index_of_damaged_log().await;
+async fn a_backup_with_damaged_lost_blocks_alone_resumes_the_ledger() {
+    let mut cluster = remove_index_of_damaged_log().await;
+    cluster.kill_all_nodes();
+    super::lost_history::remove_installed_loss(&cluster);
     fs::remove_file(cluster.resolve_path("0.report")).unwrap();
-    let outcome = cluster.invoke_as_operator(&format_export(NodeId(0))).run().await;
-    nuvale_test_support::expect_failure(outcome.exit_code == Some(0));
+    let export = cluster.invoke_as_operator(&format_export(NodeId(0)));
+    let stderr = export.expect_error(0, "epoch 1, 205 certified entries").await.stderr;
+    assert!(stderr.contains("replayed past a signed loss"), "{stderr}");
+    cluster.invoke_offline_audit(NodeId(0)).expect_error(3, "lacks positions 1..2").await;
+
+    let edits = cluster.generate_nodes(&[6, 7, 8]).await
+        + " --replace 1=6 --replace 4=7 --replace 5=8 --accept-unproved-tail --accept-lost-history";
+    cluster.generate_part("0.toml", "rotate --cluster-dir . --node 0").await;
+    install_plan(&cluster, &["0.report".into()], &(edits + " --rekey 0.toml")).await;
+    cluster.run_as_operator("keygen activate --cluster-dir . --node 0").await;
+    cluster.start_and_wait().await;
+    let receipts = cluster.append_lines(0, "after the second recovery").await;
+    assert_eq!((&receipts[0]["position"], &receipts[0]["sequence"]), (&206.into(), &204.into()));
+    wait_for_status(&cluster, NodeId(6), lacks_only_one_entry).await;
+    assert_entries_around_loss(&cluster).await;
 }
 
 #[tokio::test]
@@ -385,6 +400,8 @@ async fn a_survivor_with_lost_blocks_gets_the_later_entries_again_after_the_loss
     cluster.start_node(NodeId(0)).unwrap();
     wait_for_status(&cluster, NodeId(0), lacks_only_one_entry).await;
     assert_entries_around_loss(&cluster).await;
+    cluster.wait_for_log(NodeId(0), "restarting from an attested snapshot").await;
+    cluster.run_as_operator("status --verify --node 0").await;
 }
 
 async fn assert_entries_around_loss(cluster: &TestCluster) {
