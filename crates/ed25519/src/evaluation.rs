@@ -12,15 +12,18 @@ use crate::field::Elements;
 use crate::point::Points;
 use crate::process_slots::ProcessSlots;
 use crate::table::{PASS_COUNT, Table, Term, convert_to_signs, load_addends};
-use crate::{Equation, MIN_BULK_EQUATION_COUNT, MIN_USE_COUNT};
+use crate::{Equation, MIN_LARGE_TABLE_USE_COUNT, MIN_USE_COUNT};
+
+/// How many additions ahead an entry is prefetched. That many take longer than a read of main memory.
+const PREFETCH_STEP_COUNT: usize = 3;
 
 static TABLES: ProcessSlots<AllTables> = ProcessSlots::new();
 
 struct AllTables {
-    /// 6 KiB per key and 48 MiB at most, and 48 KiB for the basepoint. In short calls with hundreds of
-    /// keys, more teeth cost more in cache misses than they save in additions.
+    /// 6 KiB per key and 48 MiB at most, and 48 KiB for the basepoint.
     small: Tables<4, 8>,
     /// 48 KiB per key and 48 MiB at most, and 288 KiB for the basepoint. They take 56 additions, not 96.
+    /// More teeth cost as much in cache misses as they save in additions.
     large: Tables<8, 11>,
 }
 
@@ -44,14 +47,14 @@ pub fn confirm_equations<Field: Elements<LANES>, const LANES: usize>(
     equations: &[Equation],
 ) -> Vec<bool> {
     let mut results = vec![false; equations.len()];
-    let create_tables =
-        || AllTables { small: Tables::new(8192, MIN_USE_COUNT), large: Tables::new(1024, 256) };
+    let create_tables = || AllTables {
+        small: Tables::new(8192, MIN_USE_COUNT),
+        large: Tables::new(1024, MIN_LARGE_TABLE_USE_COUNT),
+    };
     let Some(tables) = TABLES.get_or_init(std::process::id(), create_tables) else {
         return results;
     };
-    if equations.len() >= MIN_BULK_EQUATION_COUNT {
-        tables.large.confirm_equations::<Field, LANES>(equations, &mut results);
-    }
+    tables.large.confirm_equations::<Field, LANES>(equations, &mut results);
     tables.small.confirm_equations::<Field, LANES>(equations, &mut results);
     results
 }
@@ -93,25 +96,21 @@ impl<const KEY_TEETH: usize, const BASEPOINT_TEETH: usize> Tables<KEY_TEETH, BAS
             Table::new::<Field, LANES>(ED25519_BASEPOINT_POINT)
                 .expect("the basepoint is of prime order")
         });
-        let chunks = split_into_chunks(&tables, LANES);
-        let mut terms = Vec::with_capacity(LANES * PASS_COUNT * Self::TERMS_PER_PASS);
-        let mut evaluate_chunk = |chunk: &[(usize, _)]| {
-            terms.clear();
-            for &(index, table) in chunk {
-                Self::push_terms(&equations[index], table, basepoint_table, &mut terms);
-            }
-            Field::vectorize(
+        let mut steps = Vec::with_capacity(PASS_COUNT * Self::TERMS_PER_PASS);
+        let mut points = Vec::with_capacity(tables.len().div_ceil(LANES));
+        for chunk in tables.chunks(LANES) {
+            Self::schedule_terms(chunk, equations, basepoint_table, &mut steps);
+            points.push(Field::vectorize(
                 #[inline(always)]
-                || Self::sum_terms::<Field, LANES>(&terms),
-            )
-        };
-        let points: Vec<_> = chunks.iter().map(|chunk| evaluate_chunk(chunk)).collect();
-        let encodings = Field::vectorize(
+                || sum_terms::<Field, LANES>(&steps, chunk.len()),
+            ));
+        }
+        Field::vectorize(
             #[inline(always)]
-            || Points::compress_all(&points),
+            || Points::normalize_all(&mut points),
         );
-        for (chunk, encodings) in chunks.iter().zip(encodings) {
-            for (&(index, _), actual) in chunk.iter().zip(encodings) {
+        for (chunk, points) in tables.chunks(LANES).zip(&points) {
+            for (&(index, _), actual) in chunk.iter().zip(points.compress()) {
                 results[index] = actual == equations[index].r.0;
             }
         }
@@ -133,57 +132,59 @@ impl<const KEY_TEETH: usize, const BASEPOINT_TEETH: usize> Tables<KEY_TEETH, BAS
         cached
     }
 
-    /// Appends the terms of `[s]B - [k]A`, by pass.
+    /// Replaces `steps` by the terms of `[s]B - [k]A`, highest pass first. Equation `i` of `chunk` has the
+    /// lanes that are `i` modulo the next power of two of their count, so a few equations take fewer steps.
     #[target_feature(enable = "avx2")]
-    fn push_terms<'table>(
-        equation: &Equation,
-        key_table: &'table Table<KEY_TEETH>,
+    fn schedule_terms<'table, const LANES: usize>(
+        chunk: &[(usize, &'table Table<KEY_TEETH>)],
+        equations: &[Equation],
         basepoint_table: &'table Table<BASEPOINT_TEETH>,
-        terms: &mut Vec<Term<'table>>,
+        steps: &mut Vec<[Term<'table>; LANES]>,
     ) {
-        for (k, s) in convert_to_signs(&equation.k).into_iter().zip(convert_to_signs(&equation.s)) {
-            key_table.push_terms(k, terms);
-            basepoint_table.push_terms(s, terms);
-        }
-    }
-
-    /// Lane `i` of the result is the sum of the terms of equation `i`, in which pass `j` counts `2^j`
-    /// times. A few equations each spread over several lanes, if those divide a pass.
-    #[inline(always)]
-    fn sum_terms<Field: Elements<LANES>, const LANES: usize>(
-        terms: &[Term],
-    ) -> Points<Field, LANES> {
-        let terms_per_equation = PASS_COUNT * Self::TERMS_PER_PASS;
-        let equation_count = terms.len() / terms_per_equation;
-        let lanes_per_equation = (LANES / equation_count.next_power_of_two())
-            .min(1 << Self::TERMS_PER_PASS.trailing_zeros());
-        let terms_by_lane: [_; LANES] = std::array::from_fn(|lane| {
-            let equation_index = lane / lanes_per_equation % equation_count;
-            &terms[equation_index * terms_per_equation + lane % lanes_per_equation..]
-        });
-        let mut sums = Points::build_identity();
-        for pass_index in (0..PASS_COUNT).rev() {
-            for offset in (0..Self::TERMS_PER_PASS).step_by(lanes_per_equation) {
-                let index = pass_index * Self::TERMS_PER_PASS + offset;
-                sums.add_affine(&load_addends(&terms_by_lane, index));
-            }
-            if pass_index > 0 {
-                sums = sums.double();
+        let lane_stride = chunk.len().next_power_of_two();
+        let steps_per_pass = (Self::TERMS_PER_PASS * lane_stride).div_ceil(LANES);
+        steps.clear();
+        steps.resize(PASS_COUNT * steps_per_pass, [Term::IDENTITY; LANES]);
+        for (first_lane, &(index, key_table)) in chunk.iter().enumerate() {
+            let Equation { k, s, .. } = &equations[index];
+            let signs = convert_to_signs(k).into_iter().zip(convert_to_signs(s));
+            for (pass, (k, s)) in steps.chunks_exact_mut(steps_per_pass).rev().zip(signs) {
+                let terms = pass.as_flattened_mut();
+                for term_index in 0..Self::TERMS_PER_PASS {
+                    terms[first_lane + term_index * lane_stride] =
+                        match term_index.checked_sub(Table::<KEY_TEETH>::COMB_COUNT) {
+                            None => key_table.get_term(k, term_index),
+                            Some(comb_index) => basepoint_table.get_term(s, comb_index),
+                        };
+                }
             }
         }
-        for _ in 0..lanes_per_equation.ilog2() {
-            sums = sums.add_adjacent_lanes();
-        }
-        sums
     }
 }
 
-/// A chunk costs as much as one of 2, 4 or 8 equations, so each is at most one short of those.
-fn split_into_chunks<T>(mut items: &[T], lane_count: usize) -> Vec<&[T]> {
-    let mut chunks = Vec::new();
-    while !items.is_empty() {
-        let capacity = lane_count.min(1 << (items.len() + 1).ilog2());
-        chunks.extend(items.split_off(..capacity.min(items.len())));
+/// Lane `i` of the result is the sum of the terms of equation `i`, in which pass `j` counts `2^j` times.
+#[inline(always)]
+fn sum_terms<Field: Elements<LANES>, const LANES: usize>(
+    steps: &[[Term; LANES]],
+    equation_count: usize,
+) -> Points<Field, LANES> {
+    for term in steps[..=PREFETCH_STEP_COUNT].as_flattened() {
+        term.prefetch_entry();
     }
-    chunks
+    let mut sums = Points::from_addends(&load_addends(&steps[0]));
+    let steps_per_pass = steps.len() / PASS_COUNT;
+    let mut next_pass_index = steps_per_pass;
+    for (index, terms) in steps.iter().enumerate().skip(1) {
+        for term in steps.get(index + PREFETCH_STEP_COUNT).into_iter().flatten() {
+            term.prefetch_entry();
+        }
+        if index == next_pass_index {
+            (sums, next_pass_index) = (sums.double(), index + steps_per_pass);
+        }
+        sums = sums.add_affine(&load_addends(terms));
+    }
+    for level in equation_count.next_power_of_two().ilog2()..LANES.ilog2() {
+        sums = sums.add_swapped_lanes(1 << level);
+    }
+    sums
 }

@@ -1,8 +1,8 @@
 //! Confirms valid Ed25519 signatures of frequently used keys, several times faster than a general
-//! verifier. It needs AVX-512 IFMA or AVX2, and otherwise confirms nothing. See `journal/signatures.md`.
+//! verifier. It needs AVX-512 IFMA, or AVX2 with FMA, and otherwise confirms nothing. See `journal/signatures.md`.
 //!
 //! A ledger has few keys and many signatures. With a table of a key's multiples, `[s]B - [k]A` takes
-//! 96 additions and 7 doublings, four or eight at a time. This crate never rejects a signature: the caller
+//! 56 additions and 7 doublings, four or eight at a time. This crate never rejects a signature: the caller
 //! passes the unconfirmed ones to `curve25519-dalek`. It handles no secret.
 
 #[cfg(target_arch = "x86_64")]
@@ -23,8 +23,8 @@ use curve25519_dalek::scalar::Scalar;
 /// no sequence of keys can make verification more than twice as expensive as without tables.
 pub const MIN_USE_COUNT: u32 = 8;
 
-/// A call with this many equations, as in an audit, uses larger tables: see `journal/audit.md`.
-pub const MIN_BULK_EQUATION_COUNT: usize = 640;
+/// A key gets a larger table at this use, for the same reason.
+pub const MIN_LARGE_TABLE_USE_COUNT: u32 = 128;
 
 /// The terms of `[s]B - [k]A = R`, where `A` is the key.
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +47,7 @@ impl Backend {
         cfg_select! {
             target_arch = "x86_64" => match self {
                 Self::Ifma => is_x86_feature_detected!("avx512ifma"),
-                Self::Avx2 => is_x86_feature_detected!("avx2"),
+                Self::Avx2 => is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma"),
             },
             _ => false,
         }

@@ -5,107 +5,152 @@
 
 use crate::field::{Elements, Encoding};
 
-/// `2d`, where `d = -121665 / 121666`.
-const TWICE_D: Encoding = bytemuck::must_cast([
-    0xebd6_9b94_26b2_f159_u64,
-    0x00e0_149a_8283_b156,
-    0x198e_80f2_eef3_d130,
-    0x2406_d9dc_56df_fce7,
+/// `d = -121665 / 121666`.
+const D: Encoding = bytemuck::must_cast([
+    0x75eb_4dca_1359_78a3_u64,
+    0x0070_0a4d_4141_d8ab,
+    0x8cc7_4079_7779_e898,
+    0x5203_6cee_2b6f_fe73,
 ]);
 
-/// Affine points in the form that makes an addition cheapest.
+/// `(p + 1) / 2`.
+pub const ONE_HALF: Encoding =
+    bytemuck::must_cast([u64::MAX - 8, u64::MAX, u64::MAX, u64::MAX >> 2]);
+
+/// Affine points in the form that makes an addition cheapest: half of the RFC's factors.
 pub struct Addends<Field, const LANES: usize> {
-    pub y_plus_x: Field,
-    pub y_minus_x: Field,
-    pub twice_dxy: Field,
+    /// `(y + x) / 2`.
+    pub half_sum: Field,
+    /// `(y - x) / 2`.
+    pub half_difference: Field,
+    /// `dxy`, but negated in the lanes of `negation_mask`.
+    pub dxy: Field,
+    pub negation_mask: u8,
 }
 
 impl<Field: Elements<LANES>, const LANES: usize> Addends<Field, LANES> {
     #[inline(always)]
     pub fn from_coordinates(x: &Field, y: &Field, xy: &Field) -> Self {
-        let twice_dxy = xy.multiply(&Field::decode([TWICE_D; LANES]));
-        Self { y_plus_x: y.add(x), y_minus_x: y.subtract(x), twice_dxy }
+        let one_half = Field::decode([&ONE_HALF; LANES]);
+        let (half_x, half_y) = (x.multiply(&one_half), y.multiply(&one_half));
+        Self {
+            half_sum: Field::reduce_sum(&half_y, &half_x),
+            half_difference: Field::reduce_difference(&half_y, &half_x),
+            dxy: xy.reduce_product(&Field::decode([&D; LANES])),
+            negation_mask: 0,
+        }
     }
 }
 
-/// Extended coordinates: a point is `(x / z, y / z)`, and `t = xy / z`.
+/// A point is `(e / g, h / f)`. Its extended coordinates are products of those, and each operation
+/// computes only the ones that it needs.
 #[derive(Clone, Copy)]
 pub struct Points<Field, const LANES: usize> {
-    x: Field,
-    y: Field,
-    z: Field,
-    t: Field,
+    e: Field,
+    f: Field,
+    g: Field,
+    h: Field,
 }
 
 impl<Field: Elements<LANES>, const LANES: usize> Points<Field, LANES> {
-    pub fn build_identity() -> Self {
-        Self { x: Field::ZERO, y: Field::ONE, z: Field::ONE, t: Field::ZERO }
+    #[inline(always)]
+    pub fn from_addends(addends: &Addends<Field, LANES>) -> Self {
+        let (a, b) = (addends.half_difference.widen(), addends.half_sum.widen());
+        let (e, h) = (Field::reduce_difference(&b, &a), Field::reduce_sum(&b, &a));
+        Self { e, f: Field::ONE, g: Field::ONE, h }
+    }
+
+    /// Returns `x`, `y` and `z`, where the point is `(x / z, y / z)`.
+    #[inline(always)]
+    fn compute_projective(&self) -> [Field::Sum; 3] {
+        [self.e.multiply(&self.f), self.g.multiply(&self.h), self.f.multiply(&self.g)]
+    }
+
+    /// Returns `t = xy / z`.
+    #[inline(always)]
+    fn compute_t(&self) -> Field {
+        self.e.reduce_product(&self.h)
     }
 
     #[inline(always)]
-    pub fn add_affine(&mut self, addends: &Addends<Field, LANES>) {
-        let a = self.y.subtract(&self.x).multiply(&addends.y_minus_x);
-        let b = self.y.add(&self.x).multiply(&addends.y_plus_x);
-        let c = self.t.multiply(&addends.twice_dxy);
-        let d = self.z.add(&self.z);
-        let (e, f, g, h) = (b.subtract(&a), d.subtract(&c), d.add(&c), b.add(&a));
-        *self = Self { x: e.multiply(&f), y: g.multiply(&h), z: f.multiply(&g), t: e.multiply(&h) };
+    pub fn add_affine(&self, addends: &Addends<Field, LANES>) -> Self {
+        Self::add_coordinates(&self.compute_projective(), &self.compute_t(), addends)
+    }
+
+    #[inline(always)]
+    fn add_coordinates(
+        [x, y, z]: &[Field::Sum; 3],
+        t: &Field,
+        addends: &Addends<Field, LANES>,
+    ) -> Self {
+        let a = Field::reduce_difference(y, x).multiply(&addends.half_difference);
+        let b = Field::reduce_sum(y, x).multiply(&addends.half_sum);
+        let c = Field::negate_lanes(&t.multiply(&addends.dxy), addends.negation_mask);
+        let (e, h) = (Field::reduce_difference(&b, &a), Field::reduce_sum(&b, &a));
+        Self { e, f: Field::reduce_difference(z, &c), g: Field::reduce_sum(z, &c), h }
     }
 
     #[inline(always)]
     pub fn double(&self) -> Self {
-        let (a, b) = (self.x.multiply(&self.x), self.y.multiply(&self.y));
-        let c = self.z.multiply(&self.z.add(&self.z));
-        let (x_plus_y, h, g) = (self.x.add(&self.y), a.add(&b), a.subtract(&b));
-        let (e, f) = (h.subtract(&x_plus_y.multiply(&x_plus_y)), c.add(&g));
-        Self { x: e.multiply(&f), y: g.multiply(&h), z: f.multiply(&g), t: e.multiply(&h) }
-    }
-
-    /// The formulas use the two values of `z` only as their product.
-    #[inline(always)]
-    fn add(&self, other: &Self) -> Self {
-        let addends = Addends::from_coordinates(&other.x, &other.y, &other.t);
-        let mut sum = Self { z: self.z.multiply(&other.z), ..*self };
-        sum.add_affine(&addends);
-        sum
-    }
-
-    /// Lane `i` of the result is the sum of lanes `2i` and `2i + 1`, in the lower half.
-    #[inline(always)]
-    pub fn add_adjacent_lanes(&self) -> Self {
-        let (mut even, mut odd) = (*self, *self);
-        [even.x, odd.x] = self.x.deinterleave_lanes();
-        [even.y, odd.y] = self.y.deinterleave_lanes();
-        [even.z, odd.z] = self.z.deinterleave_lanes();
-        [even.t, odd.t] = self.t.deinterleave_lanes();
-        even.add(&odd)
-    }
-
-    /// Compresses all `vectors` with one inversion (Montgomery's trick). No point has `z = 0`.
-    #[inline(always)]
-    pub fn compress_all(vectors: &[Self]) -> Vec<[Encoding; LANES]> {
-        let mut encodings = vec![[[0; 32]; LANES]; vectors.len()];
-        if vectors.is_empty() {
-            return encodings;
+        let [x, y, z] = self.compute_projective();
+        let x_plus_y = Field::reduce_sum(&x, &y);
+        let (x, y, z) = (Field::reduce(&x), Field::reduce(&y), Field::reduce(&z));
+        let (a, b, half_c) = (x.multiply(&x), y.multiply(&y), z.multiply(&z));
+        let (h, g) = (Field::add(&a, &b), Field::subtract(&a, &b));
+        Self {
+            e: Field::reduce_difference(&h, &x_plus_y.multiply(&x_plus_y)),
+            f: Field::reduce_sum(&Field::add(&half_c, &half_c), &g),
+            g: Field::reduce(&g),
+            h: Field::reduce(&h),
         }
-        let (mut prefix_products, mut product) = (Vec::with_capacity(vectors.len()), Field::ONE);
-        for points in vectors {
-            prefix_products.push(product);
-            product = product.multiply(&points.z);
+    }
+
+    /// Lane `i` of the result is the sum of lanes `i` and `i ^ distance`. The formulas use the two values
+    /// of `z` only as their product.
+    #[inline(always)]
+    pub fn add_swapped_lanes(&self, distance: usize) -> Self {
+        let ([x, y, z], t) = (self.compute_projective(), self.compute_t());
+        let addends = Addends::from_coordinates(
+            &Field::reduce(&x).swap_lanes(distance),
+            &Field::reduce(&y).swap_lanes(distance),
+            &t.swap_lanes(distance),
+        );
+        let z = Field::reduce(&z);
+        Self::add_coordinates(&[x, y, z.multiply(&z.swap_lanes(distance))], &t, &addends)
+    }
+
+    /// Replaces each of `vectors` by the same points with `f = g = 1`, with one inversion (Montgomery's
+    /// trick). No point has `z = 0`.
+    #[inline(always)]
+    pub fn normalize_all(vectors: &mut [Self]) {
+        let mut product = Field::ONE;
+        for points in vectors.iter_mut() {
+            let [x, y, z] = points.compute_projective();
+            let z = Field::reduce(&z);
+            *points = Self { e: Field::reduce(&x), f: product, g: z, h: Field::reduce(&y) };
+            product = product.reduce_product(&z);
         }
         let mut inverse = product.invert();
-        for (index, points) in vectors.iter().enumerate().rev() {
-            encodings[index] = points.compress(&inverse.multiply(&prefix_products[index]));
-            inverse = inverse.multiply(&points.z);
+        for points in vectors.iter_mut().rev() {
+            let Self { e: x, f: prefix_product, g: z, h: y } = *points;
+            let inverse_z = inverse.reduce_product(&prefix_product);
+            let (e, h) = (x.reduce_product(&inverse_z), y.reduce_product(&inverse_z));
+            *points = Self { e, f: Field::ONE, g: Field::ONE, h };
+            inverse = inverse.reduce_product(&z);
         }
-        encodings
     }
 
-    /// Returns the canonical encodings: `y`, with the lowest bit of `x` in bit 255.
+    /// The points must be normalized.
     #[inline(always)]
-    fn compress(&self, inverse_z: &Field) -> [Encoding; LANES] {
-        let mut encodings = self.y.multiply(inverse_z).encode();
-        for (encoding, x) in encodings.iter_mut().zip(self.x.multiply(inverse_z).encode()) {
+    pub fn convert_to_addends(&self) -> Addends<Field, LANES> {
+        Addends::from_coordinates(&self.e, &self.h, &self.compute_t())
+    }
+
+    /// Returns the canonical encodings of normalized points: `y`, with the lowest bit of `x` in bit 255.
+    #[inline(always)]
+    pub fn compress(&self) -> [Encoding; LANES] {
+        let mut encodings = self.h.encode();
+        for (encoding, x) in encodings.iter_mut().zip(self.e.encode()) {
             encoding[31] |= x[0] << 7;
         }
         encodings

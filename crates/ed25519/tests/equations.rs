@@ -4,7 +4,7 @@ use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use curve25519_dalek::scalar::Scalar;
 use nuvale_ed25519::{
-    Backend, Equation, MIN_BULK_EQUATION_COUNT, MIN_USE_COUNT, confirm_equations,
+    Backend, Equation, MIN_LARGE_TABLE_USE_COUNT, MIN_USE_COUNT, confirm_equations,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -62,15 +62,26 @@ proptest! {
     }
 }
 
-proptest! {
-    #![proptest_config(ProptestConfig::with_cases(4))]
-    #[test]
-    fn exactly_the_true_equations_of_a_bulk_call_are_confirmed(cases in vec(generate_equation(), 100..108)) {
-        let (equations, expected): (Vec<_>, Vec<_>) =
-            cases.into_iter().unzip();
-        let copy_count = 4 * MIN_BULK_EQUATION_COUNT / equations.len();
-        for backend in [Backend::Avx2, Backend::Ifma].into_iter().filter(|it| it.is_supported()) {
-            prop_assert_eq!(backend.confirm_equations(&equations.repeat(copy_count)), expected.repeat(copy_count));
+/// Each backend builds the tables of its own key, and every chunk length uses both sizes of them.
+#[test]
+fn results_do_not_depend_on_the_table_or_the_call_length() {
+    let backends = [Backend::Avx2, Backend::Ifma].into_iter().filter(|it| it.is_supported());
+    for (backend, length) in backends.flat_map(|it| (1..=17).map(move |length| (it, length))) {
+        let mut scalar = Scalar::from(1000 * length as u64 + backend as u64);
+        let key = EdwardsPoint::mul_base(&scalar);
+        let mut generate_scalar = || {
+            scalar = scalar * scalar + Scalar::ONE;
+            scalar
+        };
+        let unused = build_equation(key, Scalar::ONE, Scalar::ONE);
+        backend.confirm_equations(&[unused; MIN_USE_COUNT as usize]);
+        for call_index in 0..MIN_LARGE_TABLE_USE_COUNT as usize / length + 4 {
+            let expected = Vec::from_iter((0..length).map(|index| (index + call_index) % 3 > 0));
+            let equations = Vec::from_iter(expected.iter().map(|is_true| {
+                let equation = build_equation(key, generate_scalar(), generate_scalar());
+                Equation { s: equation.s + Scalar::from(u8::from(!is_true)), ..equation }
+            }));
+            assert_eq!(backend.confirm_equations(&equations), expected, "{backend:?}, {length}");
         }
     }
 }

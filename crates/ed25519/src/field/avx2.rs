@@ -1,184 +1,236 @@
-//! Four field elements on the 32-bit multipliers of AVX2.
+//! Four field elements on the double-precision multipliers of AVX2 with FMA.
+//!
+//! Every operation is exact. Adding a [`get_rounder`] rounds a value to a multiple of a limb's weight,
+//! and a fused multiplication then recovers the rest of a product. That takes a quarter fewer
+//! instructions than the 32-bit integer multipliers, and six registers per element instead of ten.
 
 use std::arch::x86_64::{
-    __m256i, _mm256_add_epi64 as add, _mm256_and_si256 as and, _mm256_blendv_epi8,
-    _mm256_cmpeq_epi64, _mm256_mul_epu32 as multiply, _mm256_or_si256 as or,
-    _mm256_permute2x128_si256, _mm256_permute4x64_epi64, _mm256_sllv_epi64 as shift_left,
-    _mm256_srlv_epi64 as shift_right, _mm256_sub_epi64 as subtract, _mm256_unpackhi_epi64,
-    _mm256_unpacklo_epi64,
+    __m256d, __m256i, _mm256_add_pd as add, _mm256_and_si256 as and, _mm256_castsi256_pd,
+    _mm256_fmadd_pd as multiply_add, _mm256_mul_pd, _mm256_or_si256 as or,
+    _mm256_permute2x128_si256, _mm256_set1_epi64x, _mm256_slli_epi64 as shift_left,
+    _mm256_sllv_epi64, _mm256_srli_epi64 as shift_right, _mm256_sub_pd as subtract,
+    _mm256_unpackhi_epi64, _mm256_unpacklo_epi64, _mm256_xor_pd,
 };
 
 use bytemuck::must_cast;
 
-use super::{Elements, Encoding, implement_elements};
+use super::{Elements, Encoding, encode_limbs, implement_elements};
 
 const LANE_COUNT: usize = 4;
-const LIMB_COUNT: usize = 10;
+const LIMB_COUNT: usize = 6;
+/// Turns a multiple of `2^255` into the congruent multiple of 19.
+const WRAP_FACTOR: __m256d = splat(19.0 / raise_two(255));
 
-const fn splat(value: u64) -> __m256i {
+const fn splat(value: f64) -> __m256d {
     must_cast([value; LANE_COUNT])
 }
 
-/// The bit at which a limb starts. Limbs have 26 and 25 bits in turn.
-const fn get_limb_start(index: usize) -> u64 {
-    (51 * index as u64).div_ceil(2)
+const fn raise_two(exponent: u32) -> f64 {
+    f64::from_bits((1023 + exponent as u64) << 52)
 }
 
-const fn get_limb_bits(index: usize) -> u64 {
-    get_limb_start(index + 1) - get_limb_start(index)
+/// The bit at which a limb starts. Limbs have 43 and 42 bits in turn.
+pub(super) const fn get_limb_start(index: usize) -> u32 {
+    (85 * index as u32).div_ceil(2)
 }
 
-const fn get_limb_mask(index: usize) -> u64 {
-    (1 << get_limb_bits(index)) - 1
+/// The last bit of this number has the weight of limb `index`, also after adding up to `±2^51` such units.
+const fn get_rounder(index: usize) -> f64 {
+    3.0 * raise_two(51 + get_limb_start(index))
 }
 
-/// Four field elements, one in each lane, as ten limbs of radix `2^25.5`.
+/// Four field elements, one in each lane. Each is the plain sum of its six limbs.
 ///
-/// Invariant: every limb exceeds its mask by at most `2^16`.
+/// Invariant: limb `i` is a multiple of `2^get_limb_start(i)`, its unit, and its magnitude is at most the
+/// unit of limb `i + 1`.
 #[derive(Clone, Copy)]
-pub struct Avx2Elements(pub(super) [__m256i; LIMB_COUNT]);
+pub struct Avx2Elements(pub(super) [__m256d; LIMB_COUNT]);
 
-implement_elements!(Avx2Elements, LANE_COUNT, "avx2");
+/// Invariant: each term adds less than `2^50` units to a limb.
+#[derive(Clone, Copy)]
+pub struct Avx2Sum([__m256d; LIMB_COUNT]);
+
+implement_elements!(Avx2Elements, Avx2Sum, LANE_COUNT, "avx2,fma", splat(0.0), splat(1.0));
 
 impl Avx2Elements {
-    #[target_feature(enable = "avx2")]
+    #[target_feature(enable = "avx2,fma")]
     #[inline]
-    fn decode(encodings: [Encoding; LANE_COUNT]) -> Self {
-        let [first, second, third, fourth]: [__m256i; 4] = must_cast(encodings);
-        let even = [_mm256_unpacklo_epi64(first, second), _mm256_unpacklo_epi64(third, fourth)];
-        let odd = [_mm256_unpackhi_epi64(first, second), _mm256_unpackhi_epi64(third, fourth)];
+    fn decode(encodings: [&Encoding; LANE_COUNT]) -> Self {
+        let [first, second, third, fourth]: [__m256i; 4] =
+            must_cast([*encodings[0], *encodings[1], *encodings[2], *encodings[3]]);
+        let low = [
+            _mm256_permute2x128_si256::<0x20>(first, third),
+            _mm256_permute2x128_si256::<0x20>(second, fourth),
+        ];
+        let high = [
+            _mm256_permute2x128_si256::<0x31>(first, third),
+            _mm256_permute2x128_si256::<0x31>(second, fourth),
+        ];
         let words = [
-            _mm256_permute2x128_si256::<0x20>(even[0], even[1]),
-            _mm256_permute2x128_si256::<0x20>(odd[0], odd[1]),
-            _mm256_permute2x128_si256::<0x31>(even[0], even[1]),
-            _mm256_permute2x128_si256::<0x31>(odd[0], odd[1]),
-            splat(0),
+            _mm256_unpacklo_epi64(low[0], low[1]),
+            _mm256_unpackhi_epi64(low[0], low[1]),
+            _mm256_unpacklo_epi64(high[0], high[1]),
+            _mm256_unpackhi_epi64(high[0], high[1]),
+        ];
+        let integers = [
+            words[0],
+            or(shift_right::<43>(words[0]), shift_left::<21>(words[1])),
+            shift_right::<21>(words[1]),
+            words[2],
+            or(shift_right::<42>(words[2]), shift_left::<22>(words[3])),
+            shift_right::<21>(words[3]),
         ];
         let mut limbs = Self::ZERO.0;
         for (index, limb) in limbs.iter_mut().enumerate() {
-            let (word_index, shift) =
-                (get_limb_start(index) as usize / 64, get_limb_start(index) % 64);
-            let low_bits = shift_right(words[word_index], splat(shift));
-            let high_bits = shift_left(words[word_index + 1], splat(64 - shift));
-            *limb = and(or(low_bits, high_bits), splat(get_limb_mask(index)));
+            let mask = (1 << (get_limb_start(index + 1) - get_limb_start(index))) - 1;
+            let rounder = splat(get_rounder(index));
+            let bits = or(and(integers[index], _mm256_set1_epi64x(mask)), must_cast(rounder));
+            *limb = subtract(_mm256_castsi256_pd(bits), rounder);
         }
         Self(limbs)
     }
 
-    #[target_feature(enable = "avx2")]
+    #[target_feature(enable = "avx2,fma")]
     fn encode(&self) -> [Encoding; LANE_COUNT] {
-        // An element is below `2p`. It is at least `p` exactly if adding 19 carries into bit 255.
-        let mut quotient = splat(19);
+        let mut integers = [[0; LIMB_COUNT]; LANE_COUNT];
         for (index, limb) in self.0.into_iter().enumerate() {
-            quotient = shift_right(add(limb, quotient), splat(get_limb_bits(index)));
-        }
-        let (mut words, mut carry) = ([splat(0); 5], multiply(quotient, splat(19)));
-        for (index, limb) in self.0.into_iter().enumerate() {
-            let (word_index, shift) =
-                (get_limb_start(index) as usize / 64, get_limb_start(index) % 64);
-            let sum = add(limb, carry);
-            let limb = and(sum, splat(get_limb_mask(index)));
-            carry = shift_right(sum, splat(get_limb_bits(index)));
-            words[word_index] = or(words[word_index], shift_left(limb, splat(shift)));
-            words[word_index + 1] = shift_right(limb, splat(64 - shift));
-        }
-        let words: [[u64; LANE_COUNT]; 4] = must_cast([words[0], words[1], words[2], words[3]]);
-        std::array::from_fn(|lane| must_cast(words.map(|word| word[lane])))
-    }
-
-    /// Moves each limb's excess to the next, where `2^255 = 19`. That restores the invariant for `limbs`
-    /// below `2^41`, of which the last is below `2^36`.
-    #[target_feature(enable = "avx2")]
-    #[inline]
-    fn propagate_carries(limbs: [__m256i; LIMB_COUNT]) -> Self {
-        let mut result = limbs;
-        for index in 0..LIMB_COUNT {
-            let lower_index = (index + LIMB_COUNT - 1) % LIMB_COUNT;
-            let mut carry = shift_right(limbs[lower_index], splat(get_limb_bits(lower_index)));
-            if index == 0 {
-                carry = add(carry, add(shift_left(carry, splat(4)), shift_left(carry, splat(1))));
+            let bits = get_limb_start(index + 1) - get_limb_start(index);
+            // Adding `2p` makes every limb positive.
+            let limb_of_twice_p = (2 << bits) - if index == 0 { 38 } else { 2 };
+            let rounded: [u64; LANE_COUNT] = must_cast(add(limb, splat(get_rounder(index))));
+            for (integers, rounded) in integers.iter_mut().zip(rounded) {
+                integers[index] = rounded + limb_of_twice_p - get_rounder(index).to_bits();
             }
-            result[index] = add(and(limbs[index], splat(get_limb_mask(index))), carry);
         }
-        Self(result)
+        integers.map(|limbs| encode_limbs(limbs, get_limb_start))
     }
 
-    #[target_feature(enable = "avx2")]
-    #[inline]
-    fn add(&self, other: &Self) -> Self {
-        let mut limbs = self.0;
-        for (limb, other) in limbs.iter_mut().zip(&other.0) {
-            *limb = add(*limb, *other);
-        }
-        Self::propagate_carries(limbs)
-    }
-
-    /// Adds `2p`, whose every limb is above that of any element.
-    #[target_feature(enable = "avx2")]
-    #[inline]
-    fn subtract(&self, other: &Self) -> Self {
-        let mut limbs = self.0;
-        for (index, limb) in limbs.iter_mut().enumerate() {
-            let limb_of_p = get_limb_mask(index) - if index == 0 { 18 } else { 0 };
-            *limb = subtract(add(*limb, splat(2 * limb_of_p)), other.0[index]);
-        }
-        Self::propagate_carries(limbs)
-    }
-
-    #[target_feature(enable = "avx2")]
+    #[target_feature(enable = "avx2,fma")]
     #[inline(never)]
-    fn multiply(&self, other: &Self) -> Self {
-        let (mut doubled, mut wrapped) = (*self, *other);
-        for index in 0..LIMB_COUNT {
-            doubled.0[index] = add(self.0[index], self.0[index]);
-            wrapped.0[index] = multiply(other.0[index], splat(19));
+    fn multiply(&self, other: &Self) -> Avx2Sum {
+        let mut wrapped = *other;
+        for limb in &mut wrapped.0 {
+            *limb = _mm256_mul_pd(*limb, WRAP_FACTOR);
         }
-        // Otherwise the compiler regroups the factors, and then needs 64-bit multiplications.
-        let wrapped = std::hint::black_box(&wrapped);
-        let factors = [self, &doubled, other, wrapped];
-        macro_rules! sum_columns {
-            ($($index:literal)*) => { [$(Self::sum_column::<$index>(factors)),*] };
+        // Each column's part below the next limb's unit, and the rest. A product is at most `2^43` of those
+        // units, or 19 times that if it wraps, so a column is at most `96 * 2^43` of them.
+        let mut columns = [[splat(0.0); 2]; LIMB_COUNT];
+        for (index, [_, high]) in columns.iter_mut().enumerate() {
+            *high = splat(get_rounder(index + 1));
         }
-        // A column is below `2^60`, so two rounds of carries suffice.
-        Self::propagate_carries(Self::propagate_carries(sum_columns!(0 1 2 3 4 5 6 7 8 9)).0)
+        macro_rules! add_rows {
+            ($($index:literal)*) => { $(self.add_row::<$index>(other, &wrapped, &mut columns);)* };
+        }
+        add_rows!(0 1 2 3 4 5);
+        for (index, [_, high]) in columns.iter_mut().enumerate() {
+            *high = subtract(*high, splat(get_rounder(index + 1)));
+        }
+        Avx2Sum(Self::add_carries(columns))
     }
 
-    #[target_feature(enable = "avx2")]
+    /// Adds the products of limb `INDEX` to `columns`.
+    #[target_feature(enable = "avx2,fma")]
     #[inline]
-    fn sum_column<const INDEX: usize>(
-        [left, doubled_left, right, wrapped_right]: [&Self; 4],
-    ) -> __m256i {
-        let mut sum = splat(0);
-        for left_index in 0..LIMB_COUNT {
-            let right_index = (INDEX + LIMB_COUNT - left_index) % LIMB_COUNT;
-            // The starts of two odd limbs are each rounded up by half a bit.
-            let left = if left_index & right_index & 1 == 1 { doubled_left } else { left };
-            let right = if left_index > INDEX { wrapped_right } else { right };
-            sum = add(sum, multiply(left.0[left_index], right.0[right_index]));
+    fn add_row<const INDEX: usize>(
+        &self,
+        other: &Self,
+        wrapped: &Self,
+        columns: &mut [[__m256d; 2]; LIMB_COUNT],
+    ) {
+        for (column_index, [low, high]) in columns.iter_mut().enumerate() {
+            let right = if INDEX > column_index { wrapped } else { other };
+            let right = right.0[(column_index + LIMB_COUNT - INDEX) % LIMB_COUNT];
+            let next_high = multiply_add(self.0[INDEX], right, *high);
+            let remainder = multiply_add(self.0[INDEX], right, subtract(*high, next_high));
+            (*low, *high) = (if INDEX == 0 { remainder } else { add(*low, remainder) }, next_high);
+            // SAFETY: the template is empty. It keeps the compiler from postponing the additions to `low`,
+            // which would spill their operands and take a quarter more time.
+            #[expect(unsafe_code)]
+            unsafe {
+                std::arch::asm!(
+                    "/* {} {} */",
+                    inout(ymm_reg) * low,
+                    inout(ymm_reg) * high,
+                    options(nomem, nostack, preserves_flags),
+                );
+            }
+        }
+    }
+
+    /// Adds the high part of each limb to the low part of the next one.
+    #[target_feature(enable = "avx2,fma")]
+    #[inline]
+    fn add_carries(parts: [[__m256d; 2]; LIMB_COUNT]) -> [__m256d; LIMB_COUNT] {
+        let mut limbs = Self::ZERO.0;
+        limbs[0] = multiply_add(parts[LIMB_COUNT - 1][1], WRAP_FACTOR, parts[0][0]);
+        for index in 1..LIMB_COUNT {
+            limbs[index] = add(parts[index][0], parts[index - 1][1]);
+        }
+        limbs
+    }
+
+    #[target_feature(enable = "avx2,fma")]
+    #[inline]
+    fn widen(&self) -> Avx2Sum {
+        Avx2Sum(self.0)
+    }
+
+    #[target_feature(enable = "avx2,fma")]
+    #[inline]
+    fn add(left: &Avx2Sum, right: &Avx2Sum) -> Avx2Sum {
+        let mut sum = *left;
+        for (limb, right) in sum.0.iter_mut().zip(right.0) {
+            *limb = add(*limb, right);
         }
         sum
     }
 
-    #[target_feature(enable = "avx2")]
+    #[target_feature(enable = "avx2,fma")]
     #[inline]
-    fn negate_lanes(&self, lane_mask: u8) -> Self {
-        let is_kept =
-            _mm256_cmpeq_epi64(and(splat(lane_mask.into()), must_cast([1u64, 2, 4, 8])), splat(0));
-        let mut result = Self::ZERO.subtract(self);
-        for (negated, original) in result.0.iter_mut().zip(&self.0) {
-            *negated = _mm256_blendv_epi8(*negated, *original, is_kept);
+    fn subtract(left: &Avx2Sum, right: &Avx2Sum) -> Avx2Sum {
+        let mut difference = *left;
+        for (limb, right) in difference.0.iter_mut().zip(right.0) {
+            *limb = subtract(*limb, right);
+        }
+        difference
+    }
+
+    #[target_feature(enable = "avx2,fma")]
+    #[inline]
+    fn negate_lanes(sum: &Avx2Sum, lane_mask: u8) -> Avx2Sum {
+        let bits =
+            _mm256_sllv_epi64(_mm256_set1_epi64x(lane_mask.into()), must_cast([63u64, 62, 61, 60]));
+        let signs = _mm256_castsi256_pd(and(bits, _mm256_set1_epi64x(i64::MIN)));
+        let mut result = *sum;
+        for limb in &mut result.0 {
+            *limb = _mm256_xor_pd(*limb, signs);
         }
         result
     }
 
-    #[target_feature(enable = "avx2")]
+    /// Each limb keeps at most half of the next limb's unit, and receives fewer than `2^15` of its own.
+    #[target_feature(enable = "avx2,fma")]
     #[inline]
-    fn deinterleave_lanes(&self) -> [Self; 2] {
-        let (mut even, mut odd) = (*self, *self);
-        for index in 0..LIMB_COUNT {
-            even.0[index] = _mm256_permute4x64_epi64::<0b10_00_10_00>(self.0[index]);
-            odd.0[index] = _mm256_permute4x64_epi64::<0b11_01_11_01>(self.0[index]);
+    fn reduce(sum: &Avx2Sum) -> Self {
+        let mut parts = [[splat(0.0); 2]; LIMB_COUNT];
+        for (index, limb) in sum.0.into_iter().enumerate() {
+            let rounder = splat(get_rounder(index + 1));
+            let high = subtract(add(limb, rounder), rounder);
+            parts[index] = [subtract(limb, high), high];
         }
-        [even, odd]
+        Self(Self::add_carries(parts))
+    }
+
+    #[target_feature(enable = "avx2,fma")]
+    #[inline]
+    fn swap_lanes(&self, distance: usize) -> Self {
+        let mut result = *self;
+        for limb in &mut result.0 {
+            let lanes: [f64; LANE_COUNT] = must_cast(*limb);
+            let swapped: [f64; LANE_COUNT] =
+                std::array::from_fn(|lane| lanes[(lane ^ distance) % LANE_COUNT]);
+            *limb = must_cast(swapped);
+        }
+        result
     }
 }

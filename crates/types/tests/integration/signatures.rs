@@ -25,8 +25,8 @@ fn sign_with_seed(seed: u8) -> (PublicKey, Signature) {
 fn get_verdict(key: PublicKey, signature: Signature) -> bool {
     let reference_key = ed25519_zebra::VerificationKey::try_from(*key.as_bytes()).unwrap();
     let expected = reference_key.verify(&signature.0.into(), MESSAGE).is_ok();
-    // The last of these verifications uses the table of the key.
-    for _ in 0..nuvale_ed25519::MIN_USE_COUNT {
+    // These verifications use no table, then the small one of the key, then its large one.
+    for _ in 0..nuvale_ed25519::MIN_LARGE_TABLE_USE_COUNT {
         assert_eq!(key.verify(MESSAGE, &signature).is_ok(), expected);
     }
     let case = (key, signature);
