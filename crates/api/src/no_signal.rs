@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
+use rustix::net::{SendAncillaryBuffer, SendFlags, send, sendmsg};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -25,7 +25,10 @@ impl<Socket: AsFd> Write for NoSignalWriter<Socket> {
     }
 
     fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        Ok(sendmsg(&self.0, slices, &mut SendAncillaryBuffer::default(), SEND_FLAGS)?)
+        Ok(match slices {
+            [bytes] => send(&self.0, bytes, SEND_FLAGS)?,
+            _ => sendmsg(&self.0, slices, &mut SendAncillaryBuffer::default(), SEND_FLAGS)?,
+        })
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -5,6 +5,7 @@
 //! Resumption is off, so that every connection is checked against the current configuration.
 
 mod certificates;
+mod frames;
 mod provider;
 #[cfg(feature = "server")]
 mod server;
@@ -24,10 +25,11 @@ use rustls::{
 
 pub use self::certificates::{PemIdentity, format_trusted_certificates};
 use self::certificates::{convert_key, issue_certificate, parse_key};
+pub use self::frames::FrameBuffer;
 use self::provider::{HandshakeKey, build_client_provider};
 #[cfg(feature = "server")]
 pub use self::server::build_server_config;
-pub use self::socket::{FrameBuffer, MAX_READ_BYTES, TlsSocket};
+pub use self::socket::{MAX_READ_BYTES, TlsSocket};
 
 const SERVER_NAME: &str = "nuvale";
 

@@ -17,7 +17,7 @@ use super::event_loop::TaskHandle;
 use crate::client::Node;
 use crate::error::NodeError;
 
-const KEPT_BUFFER_BYTES: usize = 8 << 10;
+const MAX_RESERVED_BYTES: usize = 32 << 10;
 const MAX_QUEUED_GRPC_RESPONSES: usize = 16;
 
 /// No method blocks. The caller bounds the requests that are queued.
@@ -59,7 +59,7 @@ impl Transport {
                 .into_result()?;
         }
         let frames =
-            FrameBuffer::new(framed.read_buffer().to_vec(), KEPT_BUFFER_BYTES, u32::from_be_bytes);
+            FrameBuffer::new(framed.read_buffer().to_vec(), MAX_RESERVED_BYTES, u32::from_be_bytes);
         let (socket, tls) = framed.into_inner().into_inner();
         let socket = Box::new(TlsSocket::new(socket, tls).map_err(convert_error)?);
         Ok((Self::Framed { socket, frames, _permit }, response))
@@ -133,8 +133,7 @@ impl Transport {
                     socket.read_into(frames, MAX_READ_BYTES).map_err(convert_error)?;
                 }
                 while let Some(frame) = frames.take_frame() {
-                    let response = FramedAppendResponse::decode(Bytes::copy_from_slice(frame))
-                        .map_err(convert_error)?;
+                    let response = FramedAppendResponse::decode(frame).map_err(convert_error)?;
                     received.extend([response.into_result()?]);
                 }
                 if frames.peek_length().is_some_and(|length| length as usize > MAX_MESSAGE_BYTES) {

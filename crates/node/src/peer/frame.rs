@@ -82,10 +82,8 @@ impl Frame {
     }
 
     /// Decodes what follows the length.
-    pub fn decode(mut content: &[u8]) -> Result<Self, VerifyError> {
-        let kind = content.try_get_u8().ok();
-        // A copy, because a batch outlives the read buffer and would keep all of it allocated.
-        let body = Bytes::copy_from_slice(content);
+    pub fn decode(mut body: Bytes) -> Result<Self, VerifyError> {
+        let kind = body.try_get_u8().ok();
         match kind {
             Some(0) => Ok(Self::Ping),
             Some(1) => Ok(Self::Message(body)),
@@ -120,7 +118,7 @@ mod tests {
         let is_accepted = |batch_bytes| {
             let frame = Frame::BatchToRelay(Vec::new(), vec![0; batch_bytes].into());
             let (header, body) = frame.encode_parts();
-            Frame::decode(&[&header[4..], body].concat()).is_ok()
+            Frame::decode([&header[4..], body].concat().into()).is_ok()
         };
         assert_eq!([MAX_BATCH_BYTES, MAX_BATCH_BYTES + 1].map(is_accepted), [true, false]);
     }

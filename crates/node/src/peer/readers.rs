@@ -21,6 +21,8 @@ use super::socket::PeerSocket;
 
 /// Keeps the consensus thread's turns short, whatever a peer sends.
 const CONTROL_READ_BYTES: usize = 16 << 10;
+/// A longer frame grows its buffer as it arrives.
+const MAX_RESERVED_BYTES: usize = 512 << 10;
 
 /// `None` only wakes the loop.
 pub type ReaderMailbox = Mailbox<Option<OpenConnection>>;
@@ -69,9 +71,8 @@ struct Reader {
 impl Reader {
     /// Call it after each [`Reader::read_frames`].
     fn poll_backlog(&mut self) -> Option<Input> {
-        let OpenConnection { link, channel, .. } = &self.connection;
-        let (bytes, is_drained) =
-            self.frames.find_last_read().filter(|_| *channel == Channel::Payload)?;
+        let OpenConnection { link, .. } = &self.connection;
+        let (bytes, is_drained) = self.frames.find_last_read()?;
         let backlog =
             self.backlog_meter.record_read(bytes, is_drained, self.opened_at.elapsed())?;
         Some(Input::Backlog { peer: link.peer_id, backlog })
@@ -136,12 +137,10 @@ impl PeerReaders {
         if let Err(error) = connection.socket.register(registry, Token(entry.key())) {
             return drop(connection.on_failure.send(error.into()));
         }
-        let kept_capacity = if connection.channel == Channel::Payload {
-            2 * MAX_READ_BYTES
-        } else {
-            2 * CONTROL_READ_BYTES
-        };
-        let frames = FrameBuffer::new(Vec::new(), kept_capacity, u32::from_le_bytes);
+        let mut frames = FrameBuffer::new(Vec::new(), MAX_RESERVED_BYTES, u32::from_le_bytes);
+        if connection.channel == Channel::Payload {
+            frames.track_reads();
+        }
         let queued_bytes = connection.link.get_queued_bytes(connection.channel);
         let (backlog_meter, opened_at) = (BacklogMeter::default(), Instant::now());
         entry.insert(Reader { connection, frames, queued_bytes, backlog_meter, opened_at });
