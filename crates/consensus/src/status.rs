@@ -29,6 +29,8 @@ pub struct Status {
     pub committed_size: u64,
     /// Entries in validated blocks that are not committed yet.
     pub uncommitted_entry_count: u64,
+    /// Whether a block waits for its batches or its parent.
+    pub has_pending_blocks: bool,
     /// How many entries the highest known certificate commits beyond `committed_size`.
     pub lag_entry_count: u64,
     /// The memory of the batches that wait for a commit.

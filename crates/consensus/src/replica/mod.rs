@@ -186,6 +186,7 @@ impl Replica {
             leader_id: self.core.get_leader_id(),
             committed_size,
             uncommitted_entry_count: validated_size.unwrap_or(0).saturating_sub(committed_size),
+            has_pending_blocks: chain.iter_pending().next().is_some(),
             pool_bytes: self.availability.pool().uncommitted_bytes(),
             oldest_batch_at: self.availability.oldest_batch_at,
             commit_latency: self.pacemaker.get_commit_latency(),

@@ -123,6 +123,7 @@ pub struct PeerReaders {
     /// The sockets for which this thread has queued batches to forward, and when one is next due.
     forwarding_sockets: Vec<Arc<PeerSocket>>,
     forward_time: Option<Instant>,
+    is_relay: bool,
 }
 
 impl PeerReaders {
@@ -178,6 +179,7 @@ impl PeerReaders {
         let OpenConnection { link, inbound, .. } = &self.readers[key].connection;
         if !link.is_retired() && (!frames.is_empty() || backlog.is_some()) {
             if inbound.forward_batches(&frames, &mut self.forwarding_sockets) {
+                self.is_relay = true;
                 self.flush_forwarded_batches();
             }
             let OpenConnection { link, inbound, channel, socket, .. } =
@@ -203,6 +205,11 @@ impl PeerReaders {
             self.forward_time = self.forward_time.into_iter().chain(due_time).min();
             due_time.is_some()
         });
+    }
+
+    /// Whether this loop has ever forwarded a batch.
+    pub fn is_relay(&self) -> bool {
+        self.is_relay
     }
 
     /// When to call [`PeerReaders::read_connections`] if no socket becomes ready.
