@@ -17,7 +17,7 @@ def fetch_final_ledger(cli: Cli, verifier: Verifier, executor: Executor) -> Ledg
     """Downloads the ledger from every voting node, and teaches `verifier` all its epochs."""
     (line,) = cli.fetch_lines(AUDITOR_KEY, "prove", "inclusion", "--position", 0)
     verifier.verify_epoch_proofs(orjson.loads(line))
-    epoch = verifier.epochs[-1]
+    epoch = verifier.epochs[max(verifier.epochs)]
     # The last member has the fewest entries under a skewed workload, so its reads are smallest.
     hash_key = f"members/{epoch.configuration['members'][-1]['id']}.key"
     return download_ledger(cli, list(epoch.get_enclave_keys()), hash_key, executor)

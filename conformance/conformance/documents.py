@@ -8,9 +8,10 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise
 
+from .configuration import hash_configuration_record
 from .encoding import CHECKPOINT, DIGEST, U64, InvalidError, Json, parse_json, require
 from .lists import ListChecker, Stream
-from .merkle import hash_configuration_record, hash_entry, verify_range
+from .merkle import hash_entry, verify_range
 from .verifier import Verifier, normalize_hexadecimal
 
 ENTRY_FIELDS = {"member_id", "stream_id", "sequence", "salt", "payload_base64"}

@@ -97,18 +97,34 @@ NODES = define_list(
     )
 )
 CLIENTS = define_list(define_structure(id=U32, key=DIGEST))
-COMPLETE_CONFIGURATION = define_structure(
-    format_version=U8,
-    test_ledger=encode_boolean,
-    commit_rule=lambda name: U8(["hybrid", "enclave-only"].index(name)),
-    max_faulty=U16,
-    limits=define_structure(max_entry_bytes=U32, max_streams_per_member=U32),
-    nodes=NODES,
-    standby_nodes=NODES,
-    operators=CLIENTS,
-    auditors=CLIENTS,
-    members=CLIENTS,
+CHECKPOINT = define_structure(size=U64, root=DIGEST)
+CERTIFIER_FIELDS = {
+    "format_version": U8,
+    "test_ledger": encode_boolean,
+    "commit_rule": lambda name: U8(["hybrid", "enclave-only"].index(name)),
+    "max_faulty": U16,
+    "limits": define_structure(max_entry_bytes=U32, max_streams_per_member=U32),
+    "nodes": NODES,
+    "standby_nodes": NODES,
+    "operators": CLIENTS,
+}
+COMPLETE_MEMBER = define_structure(
+    id=U32,
+    name=define_option(encode_string),
+    key=DIGEST,
+    second_key=define_option(DIGEST),
+    read_keys=define_list(DIGEST),
+    suspended_keys=define_list(DIGEST),
 )
+
+
+def complete_member(member: Json) -> Json:
+    """Adds the fields that TOML and JSON may omit."""
+    return {"name": None, "second_key": None, "read_keys": [], "suspended_keys": []} | member
+
+
+def encode_member(member: Json) -> bytes:
+    return COMPLETE_MEMBER(complete_member(member))
 
 
 def complete_configuration(configuration: Json) -> Json:
@@ -116,11 +132,13 @@ def complete_configuration(configuration: Json) -> Json:
     return {"standby_nodes": [], "auditors": [], "members": []} | configuration
 
 
-def encode_configuration(configuration: Json) -> bytes:
-    return COMPLETE_CONFIGURATION(complete_configuration(configuration))
+def encode_configuration(configuration: Json, encode_members: Encoder) -> bytes:
+    """Version 1 ignores `encode_members`."""
+    members = CLIENTS if configuration["format_version"] == 1 else encode_members
+    encode = define_structure(**CERTIFIER_FIELDS, auditors=CLIENTS, members=members)
+    return encode(complete_configuration(configuration))
 
 
-CHECKPOINT = define_structure(size=U64, root=DIGEST)
 BLOCK_ID = define_structure(view=U64, height=U64, digest=DIGEST)
 HEADER = define_structure(
     format_version=U8,
@@ -140,21 +158,8 @@ STATEMENT = define_union(
     report=define_structure(view=U64, last_vote=define_option(BLOCK_ID)),
     view_start=define_structure(view=U64, base_height=U64, base_digest=DIGEST),
 )
-CONFIGURATION_CHANGE = define_structure(
-    ledger_id=DIGEST,
-    epoch=U64,
-    previous_configuration_digest=DIGEST,
-    configuration=encode_configuration,
-)
-CONFIGURATION_RECORD = define_structure(
-    change=CONFIGURATION_CHANGE,
-    signatures=define_list(define_structure(operator_id=U32, signature=SIGNATURE)),
-)
 CERTIFICATE = define_structure(
     header=HEADER, votes=define_list(define_structure(node_id=U16, signature=SIGNATURE))
-)
-EPOCH_PROOF = define_structure(
-    record=CONFIGURATION_RECORD, inclusion_proof=define_list(DIGEST), certificate=CERTIFICATE
 )
 SIGNED_STATEMENT = define_structure(node_id=U16, statement=STATEMENT, signature=SIGNATURE)
 # These have no binary form that is signed. Encoding one checks its fields and their types.

@@ -1,6 +1,7 @@
 """One epoch's configuration, with its quorums and signature checks."""
 
 import re
+import unicodedata
 from dataclasses import dataclass
 from itertools import pairwise
 
@@ -8,12 +9,12 @@ from nacl.bindings import crypto_core_ed25519_is_valid_point
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
+from .configuration import encode_signed_configuration, list_members
 from .encoding import (
     DIGEST,
     SIGNATURE,
     InvalidError,
     Json,
-    encode_configuration,
     hash_message,
     require,
 )
@@ -29,7 +30,7 @@ class Epoch:
     genesis_checkpoint: Json
 
     def compute_digest(self) -> str:
-        return hash_message("configuration", encode_configuration(self.configuration))
+        return hash_message("configuration", encode_signed_configuration(self.configuration))
 
     def get_quorum(self) -> int:
         return (len(self.configuration["nodes"]) + int(self.configuration["max_faulty"]) + 2) // 2
@@ -78,11 +79,32 @@ def is_valid_address(address: str) -> bool:
     return match is not None and len(address) <= 260 and 0 < int(match[1]) < 1 << 16
 
 
+def list_member_keys(member: Json) -> list[bytes]:
+    keys = [member["key"], member["second_key"], *member["read_keys"]]
+    return [DIGEST(key) for key in keys if key is not None]
+
+
+def is_valid_member(member: Json) -> bool:
+    name, suspended_keys = member["name"], [DIGEST(key) for key in member["suspended_keys"]]
+    has_valid_name = name is None or (
+        1 <= len(name.encode()) <= 140
+        and name == name.strip()
+        and all(unicodedata.category(character) != "Cc" for character in name)
+    )
+    suspended_count = len(set(suspended_keys) & set(list_member_keys(member)))
+    has_valid_keys = len(member["read_keys"]) <= 2 and suspended_count == len(suspended_keys)
+    return has_valid_name and has_valid_keys
+
+
 def validate_configuration(configuration: Json) -> None:
+    members = list_members(configuration)
+    configuration = configuration | {"members": members}
+    names = [member["name"] for member in members if member["name"] is not None]
     nodes = [node for name in NODE_LISTS for node in configuration[name]]
     clients = [client for name in CLIENT_LISTS for client in configuration[name]]
     keys = [DIGEST(node[name]) for node in nodes for name in ("enclave_key", "host_key")]
     keys += [DIGEST(client["key"]) for client in clients]
+    keys += [key for member in members for key in list_member_keys(member)[1:]]
     addresses = [node[name] for node in nodes for name in ("peer_address", "client_address")]
     unique_values = [node["id"] for node in nodes] + keys + addresses
     id_lists = [[item["id"] for item in configuration[name]] for name in NODE_LISTS + CLIENT_LISTS]
@@ -91,6 +113,7 @@ def validate_configuration(configuration: Json) -> None:
         "format_version": configuration["format_version"] in (1, 2),
         "order of IDs": all(map(is_ascending, id_lists)),
         "uniqueness": len(set(unique_values)) == len(unique_values),
+        "members": all(map(is_valid_member, members)) and len(set(names)) == len(names),
         "node count": voter_count >= 4 and len(nodes) <= 256,
         "client count": 2 <= len(configuration["operators"]) <= 256 and len(clients) <= 20_000,
         "max_faulty": 3 * configuration["max_faulty"] < voter_count,

@@ -9,9 +9,10 @@ import numpy as np
 import orjson
 
 from .cli import Cli
+from .configuration import hash_configuration_record
 from .encoding import InvalidError, Json, require
 from .history import Table
-from .merkle import build_levels, hash_configuration_record, hash_entry
+from .merkle import build_levels, hash_entry
 from .payloads import identify_payloads
 
 AUDITOR_KEY = "auditor.key"

@@ -3,7 +3,7 @@
 import struct
 from hashlib import sha256
 
-from .encoding import CONFIGURATION_RECORD, DIGEST, SALT, Json, require
+from .encoding import DIGEST, SALT, Json, require
 
 DIGEST_BYTES = 32
 EMPTY_CHECKPOINT = {"size": 0, "root": sha256().hexdigest()}
@@ -13,10 +13,6 @@ ENTRY_PREFIX = struct.Struct("<3sIIQ")
 def hash_entry(entry: Json, payload: bytes) -> bytes:
     prefix = ENTRY_PREFIX.pack(b"\0\1\0", entry["member_id"], entry["stream_id"], entry["sequence"])
     return sha256(prefix + SALT(entry["salt"]) + payload).digest()
-
-
-def hash_configuration_record(record: Json) -> bytes:
-    return sha256(b"\0\1\1" + CONFIGURATION_RECORD(record)).digest()
 
 
 def hash_children(left: bytes, right: bytes) -> bytes:

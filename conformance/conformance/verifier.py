@@ -8,13 +8,17 @@ from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+from .configuration import (
+    EPOCH_PROOF,
+    SIGNED_CHANGE,
+    STORED_RECORD,
+    hash_certifiers,
+    hash_configuration_record,
+)
 from .encoding import (
     CHECKPOINT,
-    CONFIGURATION_CHANGE,
-    CONFIGURATION_RECORD,
     CUTOFF_PROOF,
     DIGEST,
-    EPOCH_PROOF,
     EVIDENCE,
     HEADER,
     HEADER_LINE,
@@ -32,12 +36,12 @@ from .encoding import (
     tag_message,
 )
 from .epoch import Epoch, validate_configuration, verify_signatures
-from .merkle import EMPTY_CHECKPOINT, hash_configuration_record, hash_entry, verify_inclusion
+from .merkle import EMPTY_CHECKPOINT, hash_entry, verify_inclusion
 
 MAX_PREPARED_DISTANCE = 64
 MAX_EVIDENCE_HEADERS = 1024
 MAX_TIME_MS = 253_402_300_799_999
-TEXT_FIELDS = {"payload_base64", "peer_address", "client_address"}
+TEXT_FIELDS = {"payload_base64", "peer_address", "client_address", "name"}
 EVIDENCE_STATEMENTS = {
     "conflicting-proposals": ("proposal", "proposal"),
     "conflicting-votes": ("vote", "vote"),
@@ -53,8 +57,11 @@ class Verifier:
     def __init__(self, genesis_configuration: Json) -> None:
         configuration = complete_configuration(genesis_configuration)
         validate_configuration(configuration)
-        self.epochs = [Epoch(configuration, EMPTY_CHECKPOINT)]
+        require(isinstance(configuration["members"], list), "the genesis omits its members")
+        # A skipped epoch has the certifiers of the last one before it.
+        self.epochs = {0: Epoch(configuration, EMPTY_CHECKPOINT)}
         self.ledger_id = self.epochs[0].compute_digest()
+        # By the epoch that their proof starts.
         self._end_headers: dict[int, Json] = {}
 
     def verify_document(self, document: Json, following: Iterable[Json] = ()) -> None:
@@ -96,8 +103,11 @@ class Verifier:
         fields = DIGEST(self.ledger_id), U64(number), U64(time_ms), CHECKPOINT(checkpoint)
         verify_signatures(epoch.get_host_keys(), tag_message("cutoff", *fields), signatures)
         require(len(signatures) >= epoch.get_quorum(), "too few nodes signed")
-        if (header := self._end_headers.get(number)) is not None:
-            end = self.epochs[number + 1].genesis_checkpoint
+        if (next_number := self._find_next_epoch(number)) is not None:
+            header, end = (
+                self._end_headers[next_number],
+                self.epochs[next_number].genesis_checkpoint,
+            )
             is_inside = checkpoint["size"] < end["size"] or checkpoint == end
             require(is_inside, f"{checkpoint} is beyond its epoch's end, {end}")
             self._verify_kept_checkpoint(checkpoint, number, checkpoint["size"] + 1)
@@ -107,12 +117,13 @@ class Verifier:
     def verify_certificate(self, certificate: Json) -> Json:
         """Returns the checkpoint that `certificate` commits."""
         header = certificate["header"]
-        checkpoint = self._verify_votes(certificate)
-        first_size = self._get_epoch(header["epoch"]).genesis_checkpoint["size"]
+        epoch = self._get_epoch(header["epoch"])
+        checkpoint = self._verify_votes(certificate, epoch)
+        first_size = epoch.genesis_checkpoint["size"]
         require(checkpoint["size"] >= first_size, f"{checkpoint} precedes its epoch")
-        if header["epoch"] + 1 == len(self.epochs):
+        if (next_number := self._find_next_epoch(header["epoch"])) is None:
             require(header["view"] > 0, "a recovery certificate needs the next epoch's proof")
-        elif checkpoint != (end := self.epochs[header["epoch"] + 1].genesis_checkpoint):
+        elif checkpoint != (end := self.epochs[next_number].genesis_checkpoint):
             is_inside = header["view"] > 0 and checkpoint["size"] < end["size"]
             require(is_inside, f"{checkpoint} is not before its epoch's end, {end}")
             self._verify_kept_checkpoint(checkpoint, header["epoch"], checkpoint["size"])
@@ -123,7 +134,8 @@ class Verifier:
         signed_statements = evidence["first"], evidence["second"]
         for signed in signed_statements:
             require(signed["node_id"] == evidence["node_id"], "a statement has another node_id")
-            self._verify_statement(evidence["epoch"], signed["statement"], [signed])
+            number = evidence["epoch"]
+            self._verify_statement(self._get_epoch(number), number, signed["statement"], [signed])
         names = EVIDENCE_STATEMENTS[evidence["kind"]]
         first, second = (signed_statements[index]["statement"][names[index]] for index in (0, 1))
         if names[1] in ("proposal", "vote"):
@@ -148,13 +160,18 @@ class Verifier:
         proof = normalize_hexadecimal(proof)
         record, certificate = proof["record"], proof["certificate"]
         change, number = record["change"], certificate["header"]["epoch"]
-        epoch, configuration = (
-            self._get_epoch(number),
-            complete_configuration(change["configuration"]),
-        )
-        link = change["ledger_id"], change["epoch"], change["previous_configuration_digest"]
-        expected_link = self.ledger_id, number + 1, epoch.compute_digest()
-        require(link == expected_link, f"the change does not follow epoch {number}")
+        known_number = max(known for known in self.epochs if known <= number)
+        epoch = self.epochs[known_number]
+        configuration = complete_configuration(change["configuration"])
+        is_linked = (change["ledger_id"], change["epoch"]) == (self.ledger_id, number + 1)
+        if known_number == number:
+            is_linked &= change["previous_configuration_digest"] == epoch.compute_digest()
+        if epoch.configuration["format_version"] == 1:
+            is_linked &= known_number == number and change.get("certifiers") is None
+        else:
+            is_linked &= change["certifiers"]["first_epoch"] <= known_number
+            is_linked &= change["certifiers"]["digest"] == hash_certifiers(epoch.configuration)
+        require(is_linked, f"the change does not follow epoch {known_number}")
         validate_configuration(configuration)
         for name in ("test_ledger", "commit_rule"):
             require(configuration[name] == epoch.configuration[name], f"the change alters {name}")
@@ -164,23 +181,32 @@ class Verifier:
         if certificate["header"]["view"] == 0:
             verify_recovery_header(certificate["header"], record)
         else:
-            message = tag_message("configuration-change", CONFIGURATION_CHANGE(change))
+            message = tag_message("configuration-change", SIGNED_CHANGE(change))
             signatures = record["signatures"]
             verify_signatures(epoch.get_operator_keys(), message, signatures, "operator_id")
             require(len(signatures) >= epoch.get_operator_quorum(), "too few operators signed")
-        checkpoint = self._verify_votes(certificate)
+        checkpoint = self._verify_votes(certificate, epoch)
         size = checkpoint["size"]
         require(size > epoch.genesis_checkpoint["size"], f"epoch {number} has no leaf")
         verify_inclusion(leaf_hash, size - 1, proof["inclusion_proof"], checkpoint)
-        next_epoch = Epoch(configuration, checkpoint)
-        if number + 1 == len(self.epochs):
-            self.epochs.append(next_epoch)
-            self._end_headers[number] = certificate["header"]
-        require(self.epochs[number + 1] == next_epoch, f"epoch {number} has two different ends")
+        next_epoch, next_number = Epoch(configuration, checkpoint), self._find_next_epoch(number)
+        if next_number == number + 1:
+            known = self.epochs[next_number]
+            ends = [
+                (item.compute_digest(), item.genesis_checkpoint) for item in (known, next_epoch)
+            ]
+            require(ends[0] == ends[1], f"epoch {number} has two different ends")
+            return
+        if next_number is not None:
+            is_skipped = hash_certifiers(configuration) == hash_certifiers(epoch.configuration)
+            is_skipped &= size < self.epochs[next_number].genesis_checkpoint["size"]
+            require(is_skipped, f"epoch {number + 1} conflicts with epoch {next_number}")
+        self.epochs[number + 1], self._end_headers[number + 1] = next_epoch, certificate["header"]
 
     def _verify_kept_checkpoint(self, checkpoint: Json, number: int, required_size: int) -> None:
         """A recovery header's `timestamp_ms` counts the last entries, which may replace others."""
-        header = self._end_headers[number]
+        if (header := self._end_headers.get(number + 1)) is None:
+            return
         parent = header["prepared"]["checkpoint"]
         if header["view"] > 0 or checkpoint in (parent, header["checkpoint"]):
             return
@@ -189,17 +215,21 @@ class Verifier:
         if number > 0 and header["prepared"]["height"] == 0:
             self._verify_kept_checkpoint(checkpoint, number - 1, required_size)
 
+    def _find_next_epoch(self, number: int) -> int | None:
+        return min((known for known in self.epochs if known > number), default=None)
+
     def _get_epoch(self, number: int) -> Epoch:
-        require(0 <= number < len(self.epochs), f"no proof leads to epoch {number}")
-        return self.epochs[number]
+        require(0 <= number <= max(self.epochs), f"no proof leads to epoch {number}")
+        return self.epochs[max(known for known in self.epochs if known <= number)]
 
-    def _verify_statement(self, epoch: int, statement: Json, signatures: list[Json]) -> None:
-        message = tag_message("statement", DIGEST(self.ledger_id), U64(epoch), STATEMENT(statement))
-        verify_signatures(self._get_epoch(epoch).get_enclave_keys(), message, signatures)
+    def _verify_statement(
+        self, epoch: Epoch, number: int, statement: Json, signatures: list[Json]
+    ) -> None:
+        fields = DIGEST(self.ledger_id), U64(number), STATEMENT(statement)
+        verify_signatures(epoch.get_enclave_keys(), tag_message("statement", *fields), signatures)
 
-    def _verify_votes(self, certificate: Json) -> Json:
+    def _verify_votes(self, certificate: Json, epoch: Epoch) -> Json:
         header, votes = certificate["header"], certificate["votes"]
-        epoch = self._get_epoch(header["epoch"])
         expected_scope = epoch.configuration["format_version"], self.ledger_id
         is_ours = (header["format_version"], header["ledger_id"]) == expected_scope
         require(is_ours, "the header has another format_version or ledger_id")
@@ -210,7 +240,7 @@ class Verifier:
             verify_signatures(keys, tag_message("recovery", HEADER(header)), votes)
             require(len(votes) >= epoch.get_operator_quorum(), "too few operators signed")
             return header["checkpoint"]
-        self._verify_statement(header["epoch"], {"vote": compute_block_id(header)}, votes)
+        self._verify_statement(epoch, header["epoch"], {"vote": compute_block_id(header)}, votes)
         if len(votes) >= epoch.get_fast_quorum():
             return header["checkpoint"]
         require(len(votes) >= epoch.get_quorum(), f"{len(votes)} votes are below the quorum")
@@ -256,7 +286,7 @@ def verify_recovery_header(header: Json, record: Json) -> None:
 
     def hash_batch_list(nonce: int) -> str:
         batch_header = U64(header["epoch"]) + U16(0) + U64(nonce) + U32(1) + b"\1"
-        batch_digest = hash_message("batch", batch_header, CONFIGURATION_RECORD(record), U32(0))
+        batch_digest = hash_message("batch", batch_header, STORED_RECORD(record), U32(0))
         return hash_message("batch-list", U32(1), DIGEST(batch_digest))
 
     has_unproved_tail = header["batch_list_digest"] == hash_batch_list(1)

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use nuvale_api::files::read_public_toml_file;
-use nuvale_types::{AuditorId, ClientIdentity, MemberId, NodeIdentity, OperatorId};
+use nuvale_types::{AuditorId, ClientIdentity, Member, NodeIdentity, OperatorId};
 use serde::{Deserialize, Serialize};
 
 /// Has the syntax of `cluster.toml`, so that the concatenation of several parts is a part.
@@ -17,7 +17,7 @@ pub struct PublicPart {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub auditors: Vec<ClientIdentity<AuditorId>>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub members: Vec<ClientIdentity<MemberId>>,
+    pub members: Vec<Member>,
 }
 
 impl PublicPart {

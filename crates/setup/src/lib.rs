@@ -10,8 +10,8 @@ use nuvale_files::{
 };
 use nuvale_types::limits::{MAX_CLIENTS, MAX_NODES, MIN_NODES};
 use nuvale_types::{
-    AuditorId, ClientIdentity, CommitRule, Configuration, FormatVersion, Limits, MemberId, NodeId,
-    NodeIdentity, OperatorId, PublicKey, Quorums, SigningKey,
+    AuditorId, ClientIdentity, CommitRule, Configuration, FormatVersion, Limits, Member, MemberId,
+    NodeId, NodeIdentity, OperatorId, PublicKey, Quorums, SigningKey,
 };
 use rayon::prelude::*;
 
@@ -104,7 +104,7 @@ impl ClusterSpecification {
             }],
             members: (0..self.member_count)
                 .map(MemberId)
-                .map(|id| ClientIdentity { id, key: add_key(directory.get_member_key_file(id)) })
+                .map(|id| Member::new(id, add_key(directory.get_member_key_file(id))))
                 .collect(),
         };
         configuration.validate()?;

@@ -3,8 +3,8 @@
 use nuvale_consensus::Recipients;
 use nuvale_types::fixtures::derive_member_key;
 use nuvale_types::{
-    Batch, BatchHeader, ClientIdentity, Configuration, MemberId, Salt, SigningKey, StreamHead,
-    StreamId, StreamKey, Submission, SubmissionHeader,
+    Batch, BatchHeader, Configuration, Member, MemberId, Salt, SigningKey, StreamHead, StreamId,
+    StreamKey, Submission, SubmissionHeader,
 };
 
 use crate::scenario::MEMBER_COUNT;
@@ -18,25 +18,27 @@ pub(crate) struct TemporaryMember {
     rekey_count: u32,
     stream_count: u32,
     /// As last listed. A recovery can void a later rekeying.
-    identity: Option<ClientIdentity<MemberId>>,
+    identity: Option<Member>,
 }
 
 fn derive_key(rekey_count: u32) -> SigningKey {
     derive_member_key(MemberId(TEMPORARY_MEMBER_ID.0 + rekey_count))
 }
 
-fn build_identity(rekey_count: u32) -> ClientIdentity<MemberId> {
-    ClientIdentity { id: TEMPORARY_MEMBER_ID, key: derive_key(rekey_count).public_key() }
+fn build_identity(rekey_count: u32) -> Member {
+    Member::new(TEMPORARY_MEMBER_ID, derive_key(rekey_count).public_key())
 }
 
 impl TemporaryMember {
     /// Adds the member with its last key if it is absent. Otherwise rekeys it if `rekeys`, or removes it.
     pub fn apply_change(&mut self, configuration: &mut Configuration, rekeys: bool) {
         let members = &mut configuration.members;
-        let Some(listed) = members.pop_if(|member| member.id == TEMPORARY_MEMBER_ID) else {
+        let Some(listed) =
+            members.get_members_mut().pop_if(|member| member.id == TEMPORARY_MEMBER_ID)
+        else {
             return members.push(self.identity.clone().unwrap_or_else(|| build_identity(0)));
         };
-        self.identity = Some(listed);
+        self.identity = Some(Member::clone(&listed));
         if rekeys {
             self.rekey_count += 1;
             members.push(build_identity(self.rekey_count));

@@ -1,13 +1,14 @@
 //! A validated configuration together with its position in the ledger's history.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use crate::votes::check_order;
 use crate::{
-    BlockRef, Checkpoint, ClientRole, CommitRule, Configuration, ConfigurationError, Digest,
-    Domain, Epoch, FormatVersion, Height, LedgerId, MemberId, NodeId, NodeIdentity, NodeSignature,
-    OperatorId, OperatorSignature, PublicKey, Quorums, SignatureBatch, Statement, VerifyError,
-    View,
+    BlockRef, CertifierSpan, Checkpoint, ClientRole, CommitRule, Configuration, ConfigurationError,
+    Digest, Domain, Epoch, FormatVersion, Height, LedgerId, Member, MemberId, NodeId, NodeIdentity,
+    NodeSignature, OperatorId, OperatorSignature, PublicKey, Quorums, SignatureBatch, Statement,
+    VerifyError, View,
 };
 
 /// Everything that is needed to verify the signatures of one epoch.
@@ -19,6 +20,16 @@ pub struct Committee {
     configuration_digest: Digest,
     genesis_block: BlockRef,
     quorums: Quorums,
+    /// Depends only on the configuration records, so that all nodes agree on it.
+    certifier_span: CertifierSpan,
+    follows_recovery: bool,
+    /// Built at the first lookup, which most ended epochs never get.
+    clients: OnceLock<ClientIndex>,
+}
+
+#[derive(Clone, Debug)]
+struct ClientIndex {
+    /// Omits the suspended keys.
     roles: BTreeMap<[u8; 32], ClientRole>,
     /// Of `configuration.members`, whose long items would cost a search several cache misses.
     member_ids: Vec<MemberId>,
@@ -27,32 +38,72 @@ pub struct Committee {
 impl Committee {
     /// The committee of epoch 0.
     pub fn from_genesis(configuration: Configuration) -> Result<Self, ConfigurationError> {
+        configuration.validate()?;
         let ledger_id = configuration.compute_digest();
-        Self::new(ledger_id, Epoch(0), configuration, Checkpoint::empty())
+        Ok(Self::new(ledger_id, Epoch(0), configuration, Checkpoint::empty(), None))
     }
 
+    /// `configuration` must be valid. `previous_span` is that of the change that starts the epoch.
     pub(crate) fn new(
         ledger_id: LedgerId,
         epoch: Epoch,
         configuration: Configuration,
         checkpoint: Checkpoint,
-    ) -> Result<Self, ConfigurationError> {
-        configuration.validate()?;
+        previous_span: Option<CertifierSpan>,
+    ) -> Self {
+        let own_span =
+            CertifierSpan { first_epoch: epoch, digest: configuration.compute_certifier_digest() };
         let configuration_digest = configuration.compute_digest();
         // C3: blocks and certificates of the previous epoch differ between nodes. These values do not.
         let digest = Domain::Genesis.hash(&(ledger_id, epoch, configuration_digest, checkpoint));
-        Ok(Self {
+        Self {
             ledger_id,
             epoch,
             configuration_digest,
             genesis_block: BlockRef { height: Height(0), digest, checkpoint },
             quorums: configuration.get_quorums(),
-            roles: configuration
-                .iter_clients()
-                .map(|(role, key)| (*key.as_bytes(), role))
-                .collect(),
-            member_ids: configuration.members.iter().map(|member| member.id).collect(),
+            certifier_span: previous_span
+                .filter(|span| span.digest == own_span.digest)
+                .unwrap_or(own_span),
+            follows_recovery: false,
+            clients: OnceLock::new(),
             configuration,
+        }
+    }
+
+    /// C12: a copy for `epoch`, which has the same certifiers. For another epoch than this one, its clients
+    /// and its genesis block are unknown, so it serves only to verify signatures of nodes and operators.
+    pub(crate) fn copy_for_epoch(&self, epoch: Epoch) -> Self {
+        Self { epoch, configuration: self.configuration.clone(), clients: OnceLock::new(), ..*self }
+    }
+
+    pub(crate) fn mark_recovery(self) -> Self {
+        Self { follows_recovery: true, ..self }
+    }
+
+    /// C12: the spans that a change of this epoch may state, the preferred one first. A span that starts after
+    /// a recovery keeps verifiers from skipping its proof. Nodes may know either that proof or an ordinary one.
+    pub(crate) fn list_certifier_spans(&self) -> [CertifierSpan; 2] {
+        let shortest = CertifierSpan { first_epoch: self.epoch, ..self.certifier_span };
+        match self.follows_recovery {
+            true => [shortest, self.certifier_span],
+            false => [self.certifier_span, shortest],
+        }
+    }
+
+    pub(crate) fn get_certifier_digest(&self) -> Digest {
+        self.certifier_span.digest
+    }
+
+    fn get_clients(&self) -> &ClientIndex {
+        self.clients.get_or_init(|| {
+            let Configuration { members, .. } = &self.configuration;
+            let keys = self.configuration.iter_clients();
+            let mut roles = BTreeMap::from_iter(keys.map(|(role, key)| (*key.as_bytes(), role)));
+            for key in members.iter().flat_map(|member| &member.suspended_keys) {
+                roles.remove(key.as_bytes());
+            }
+            ClientIndex { roles, member_ids: members.iter().map(|member| member.id).collect() }
         })
     }
 
@@ -124,15 +175,29 @@ impl Committee {
         self.configuration.iter_all_nodes().find(|node| node.id == node_id)
     }
 
-    /// Whether `key` is that of a client, or the host key of a voting or standby node.
+    /// Whether `key` is that of a client and not suspended, or the host key of a voting or standby node.
     pub fn is_key_listed(&self, key: &PublicKey) -> bool {
         self.find_role(key).is_some()
             || self.configuration.iter_all_nodes().any(|node| node.host_key == *key)
     }
 
-    pub fn get_member_key(&self, member_id: MemberId) -> Result<&PublicKey, VerifyError> {
-        let index = self.member_ids.binary_search(&member_id);
-        Ok(&self.configuration.members[index.or(Err(VerifyError::UnknownMember(member_id)))?].key)
+    pub fn get_member(&self, member_id: MemberId) -> Result<&Member, VerifyError> {
+        let index = self.get_clients().member_ids.binary_search(&member_id);
+        Ok(&self.configuration.members[index.or(Err(VerifyError::UnknownMember(member_id)))?])
+    }
+
+    /// The key that signs the member's submissions, and during a rotation the other one.
+    pub fn get_signing_keys(
+        &self,
+        member_id: MemberId,
+    ) -> Result<(&PublicKey, Option<&PublicKey>), VerifyError> {
+        let mut keys = self.get_member(member_id)?.iter_signing_keys();
+        Ok((keys.next().ok_or(VerifyError::UnknownMember(member_id))?, keys.next()))
+    }
+
+    /// Whether `key` may sign submissions of the member.
+    pub fn is_signing_key(&self, member_id: MemberId, key: &PublicKey) -> bool {
+        self.get_member(member_id).is_ok_and(|it| it.iter_signing_keys().any(|it| it == key))
     }
 
     pub fn get_operator_key(&self, operator_id: OperatorId) -> Result<&PublicKey, VerifyError> {
@@ -141,7 +206,7 @@ impl Committee {
     }
 
     pub fn find_role(&self, key: &PublicKey) -> Option<ClientRole> {
-        self.roles.get(key.as_bytes()).copied()
+        self.get_clients().roles.get(key.as_bytes()).copied()
     }
 
     pub fn check_epoch(&self, epoch: Epoch) -> Result<(), VerifyError> {

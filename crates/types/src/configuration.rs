@@ -7,11 +7,15 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::encoding::Signed;
 use crate::limits::{MAX_ADDRESS_BYTES, MAX_CLIENTS, MAX_ENTRY_BYTES, MAX_NODES, MIN_NODES};
 use crate::{
-    AuditorId, Digest, Domain, Epoch, FormatVersion, MemberId, NodeId, OperatorId, PublicKey,
-    Quorums,
+    AuditorId, Digest, Domain, Epoch, FormatVersion, MemberId, MemberList, NodeId, OperatorId,
+    PublicKey, Quorums,
 };
+
+/// The longest encoded member list. A configuration record with it fits into a batch.
+const MAX_MEMBER_LIST_BYTES: usize = 1 << 20;
 
 /// The content of `cluster.toml` for epoch 0, and of a configuration record for later epochs.
 /// Every list is in ascending order of ID.
@@ -36,7 +40,7 @@ pub struct Configuration {
     #[serde(default)]
     pub auditors: Vec<ClientIdentity<AuditorId>>,
     #[serde(default)]
-    pub members: Vec<ClientIdentity<MemberId>>,
+    pub members: MemberList,
 }
 
 /// Which certificates commit a block.
@@ -92,7 +96,7 @@ pub struct ClientIdentity<Id> {
 /// What a client's key entitles it to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum ClientRole {
-    /// Appends, and reads its own payloads.
+    /// Reads its own payloads, and appends unless the key is one of its `read_keys`.
     Member(MemberId),
     /// Reads every payload.
     Auditor(AuditorId),
@@ -114,6 +118,12 @@ pub enum ConfigurationError {
     DuplicateNode(NodeId),
     #[error("key {0} is listed twice")]
     DuplicateKey(String),
+    #[error("member {member_id}: {problem}")]
+    InvalidMember { member_id: MemberId, problem: &'static str },
+    #[error("two members have the name {0:?}")]
+    DuplicateName(String),
+    #[error("members has only the root of the list, expected all members")]
+    OmittedMembers,
     #[error("address {0:?} is listed twice")]
     DuplicateAddress(String),
     #[error("address {0:?} is not of the form host:port")]
@@ -131,7 +141,7 @@ pub enum ConfigurationError {
 
 impl Configuration {
     pub fn compute_digest(&self) -> Digest {
-        Domain::Configuration.hash(self)
+        Domain::Configuration.hash(&Signed(self))
     }
 
     pub fn get_quorums(&self) -> Quorums {
@@ -151,9 +161,10 @@ impl Configuration {
         self.nodes.iter().chain(&self.standby_nodes)
     }
 
+    /// Includes the suspended keys.
     pub fn iter_clients(&self) -> impl Iterator<Item = (ClientRole, &PublicKey)> {
-        let members =
-            self.members.iter().map(|member| (ClientRole::Member(member.id), &member.key));
+        let members = (self.members.iter())
+            .flat_map(|member| member.iter_keys().map(|key| (ClientRole::Member(member.id), key)));
         let auditors =
             self.auditors.iter().map(|auditor| (ClientRole::Auditor(auditor.id), &auditor.key));
         let operators = self
@@ -164,6 +175,14 @@ impl Configuration {
     }
 
     pub fn validate(&self) -> Result<(), ConfigurationError> {
+        if !self.members.is_complete() {
+            return Err(ConfigurationError::OmittedMembers);
+        }
+        self.validate_proved_fields()
+    }
+
+    /// Like [`Configuration::validate`], and accepts omitted members if the digest covers their root.
+    pub(crate) fn validate_proved_fields(&self) -> Result<(), ConfigurationError> {
         if !self.format_version.is_supported() {
             return Err(ConfigurationError::UnsupportedVersion(self.format_version));
         }
@@ -172,6 +191,7 @@ impl Configuration {
         }
         self.validate_counts()?;
         self.validate_ids()?;
+        self.validate_members()?;
         self.validate_addresses()?;
         let node_keys = self.iter_all_nodes().flat_map(|node| [&node.enclave_key, &node.host_key]);
         let keys = node_keys.chain(self.iter_clients().map(|(_, key)| key));
@@ -183,6 +203,8 @@ impl Configuration {
 
     fn validate_counts(&self) -> Result<(), ConfigurationError> {
         let (node_count, max_faulty) = (self.nodes.len(), usize::from(self.max_faulty));
+        let client_count = self.operators.len() + self.auditors.len() + self.members.len();
+        let member_list_bytes = borsh::object_length(&self.members).unwrap_or(usize::MAX);
         let ranges = [
             ("the number of nodes", node_count, MIN_NODES, MAX_NODES),
             (
@@ -193,7 +215,8 @@ impl Configuration {
             ),
             // With one operator, that operator alone could replace every key.
             ("the number of operators", self.operators.len(), 2, MAX_NODES),
-            ("the number of client identities", self.iter_clients().count(), 2, MAX_CLIENTS),
+            ("the number of client identities", client_count, 2, MAX_CLIENTS),
+            ("the encoded length of members", member_list_bytes, 0, MAX_MEMBER_LIST_BYTES),
             ("max_entry_bytes", self.limits.max_entry_bytes as usize, 1, MAX_ENTRY_BYTES),
             ("max_streams_per_member", self.limits.max_streams_per_member as usize, 1, 1 << 16),
         ];
@@ -214,13 +237,29 @@ impl Configuration {
             ("standby_nodes", self.standby_nodes.is_sorted_by(|left, right| left.id < right.id)),
             ("operators", self.operators.is_sorted_by(|left, right| left.id < right.id)),
             ("auditors", self.auditors.is_sorted_by(|left, right| left.id < right.id)),
-            ("members", self.members.is_sorted_by(|left, right| left.id < right.id)),
+            ("members", self.members.iter().is_sorted_by(|left, right| left.id < right.id)),
         ];
         if let Some((list, _)) = lists.iter().find(|(_, is_ascending)| !is_ascending) {
             return Err(ConfigurationError::UnorderedIds(list));
         }
         find_duplicate(self.iter_all_nodes().map(|node| node.id))
             .map_or(Ok(()), |node_id| Err(ConfigurationError::DuplicateNode(node_id)))
+    }
+
+    fn validate_members(&self) -> Result<(), ConfigurationError> {
+        let has_member_tree = self.format_version.has_member_tree();
+        if !has_member_tree && !self.members.is_complete() {
+            return Err(ConfigurationError::OmittedMembers);
+        }
+        for member in &self.members {
+            if !has_member_tree && member.has_extensions() {
+                let problem = "a name, a further key or a suspension needs format_version = 2";
+                return Err(ConfigurationError::InvalidMember { member_id: member.id, problem });
+            }
+            member.validate()?;
+        }
+        find_duplicate(self.members.iter().filter_map(|member| member.name.as_ref()))
+            .map_or(Ok(()), |name| Err(ConfigurationError::DuplicateName(name.clone())))
     }
 
     fn validate_addresses(&self) -> Result<(), ConfigurationError> {

@@ -39,8 +39,7 @@ impl Cutoff {
 
     /// Like C4: the voters of `epoch` prove nothing beyond its end. No header precedes a closed time (T2).
     pub fn check_epoch_end(&self, epoch: Epoch, epochs: &EpochChain) -> Result<(), VerifyError> {
-        let Ok(next) = epochs.get_committee(epoch.next()) else { return Ok(()) };
-        let end = next.genesis_block().checkpoint;
+        let Some(end) = epochs.find_end_bound(epoch) else { return Ok(()) };
         let is_beyond_end = self.checkpoint.size >= end.size && self.checkpoint != end;
         // A cutoff also states that the next leaf is not before its time.
         epochs.check_unproved_tail(
@@ -48,7 +47,7 @@ impl Cutoff {
             self.checkpoint,
             self.checkpoint.size.saturating_add(1),
         )?;
-        let end_time = epochs.proofs()[epoch.0 as usize].certificate.get_time();
+        let end_time = epochs.find_next_proof(epoch).and_then(|proof| proof.certificate.get_time());
         if is_beyond_end || end_time.is_some_and(|end_time| self.time > end_time) {
             return Err(VerifyError::InvalidEpochChange(
                 "the cutoff lies beyond the end of the epoch that signed it",
@@ -100,7 +99,7 @@ impl CutoffProof {
         if self.cutoff.time != BlockTime::from_timestamp_ms(self.cutoff.time.get_timestamp_ms()) {
             return Err(VerifyError::Malformed("`cutoff` is not a whole millisecond".into()));
         }
-        let committee = epochs.get_committee(self.epoch)?;
+        let committee = &epochs.get_certifiers(self.epoch)?;
         let (actual, required) = (self.signatures.len(), committee.quorums().quorum);
         if actual < required {
             return Err(VerifyError::WrongSignatureCount { actual, required });

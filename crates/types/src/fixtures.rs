@@ -2,9 +2,9 @@
 
 use crate::{
     AuditorId, Certificate, ClientIdentity, CloseRecord, CommitRule, Committee, Configuration,
-    ConfigurationChange, ConfigurationRecord, Digest, FormatVersion, Header, Limits, MemberId,
-    NodeId, NodeIdentity, NodeSignature, OperatorId, Quorums, Salt, SignedStatement, SigningKey,
-    Statement, StreamHead, StreamKey, Submission, SubmissionHeader,
+    ConfigurationChange, ConfigurationRecord, Digest, FormatVersion, Header, Limits, Member,
+    MemberId, NodeId, NodeIdentity, NodeSignature, OperatorId, Quorums, Salt, SignedStatement,
+    SigningKey, Statement, StreamHead, StreamKey, Submission, SubmissionHeader,
 };
 
 fn derive_key(role: &str, id: u32) -> SigningKey {
@@ -41,6 +41,10 @@ pub fn build_node_identity(id: NodeId) -> NodeIdentity {
     }
 }
 
+pub fn build_member(id: MemberId) -> Member {
+    Member::new(id, derive_member_key(id).public_key())
+}
+
 /// A test ledger with one operator per node and one auditor.
 pub fn build_configuration(node_count: u16, member_count: u32) -> Configuration {
     fn build_identities<Id: Copy>(
@@ -63,7 +67,7 @@ pub fn build_configuration(node_count: u16, member_count: u32) -> Configuration 
         standby_nodes: Vec::new(),
         operators: build_identities(node_count.into(), OperatorId, derive_operator_key),
         auditors: build_identities(1, AuditorId, derive_auditor_key),
-        members: build_identities(member_count, MemberId, derive_member_key),
+        members: (0..member_count).map(MemberId).map(build_member).collect(),
     }
 }
 

@@ -43,6 +43,12 @@ impl FormatVersion {
         (Self::V1..=Self::LATEST).contains(&self)
     }
 
+    /// C12: whether members have names and further keys, digests cover only the root of their list, and
+    /// verifiers may skip the epochs that change only members and auditors.
+    pub fn has_member_tree(self) -> bool {
+        self >= Self::V2
+    }
+
     /// T3: whether the blocks before the ledger's first close record have the times of releases before 0.8.0.
     pub fn may_have_legacy_block_times(self) -> bool {
         self == Self::V1

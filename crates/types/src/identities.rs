@@ -3,12 +3,12 @@
 //! Entries name their member by ID, and evidence and certificates name their nodes by ID. Whoever
 //! took over an ID would read the former member's payloads, or carry the former node's evidence.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::sync::Arc;
 
 use crate::{
-    ClientRole, Configuration, ConfigurationError, Epoch, EpochChain, MemberId, NodeId, Position,
-    PublicKey,
+    Configuration, ConfigurationError, Epoch, EpochChain, Member, MemberId, NodeId, Position,
 };
 
 /// Whose key a key is, and what for.
@@ -32,72 +32,89 @@ impl fmt::Display for KeyHolder {
     }
 }
 
-fn iter_keys(configuration: &Configuration) -> impl Iterator<Item = (KeyHolder, &PublicKey)> {
+/// Omits the members that `checked` has at the same index.
+fn list_keys<'keys>(
+    configuration: &'keys Configuration,
+    checked: &[Arc<Member>],
+) -> BTreeSet<(KeyHolder, &'keys [u8; 32])> {
     let nodes = configuration.iter_all_nodes().flat_map(|node| {
         [
             (KeyHolder::Host(node.id), &node.host_key),
             (KeyHolder::Enclave(node.id), &node.enclave_key),
         ]
     });
-    nodes.chain(configuration.iter_clients().map(|(role, key)| match role {
-        ClientRole::Member(id) => (KeyHolder::Member(id), key),
-        ClientRole::Auditor(id) => (KeyHolder::Auditor(id.0), key),
-        ClientRole::Operator(id) => (KeyHolder::Operator(id.0), key),
-    }))
+    let auditors = configuration.auditors.iter().map(|it| (KeyHolder::Auditor(it.id.0), &it.key));
+    let operators =
+        configuration.operators.iter().map(|it| (KeyHolder::Operator(it.id.0), &it.key));
+    let members = (configuration.members.as_shared().iter().enumerate())
+        .filter(|(index, member)| !checked.get(*index).is_some_and(|it| Arc::ptr_eq(it, member)))
+        .flat_map(|(_, it)| it.iter_keys().map(|key| (KeyHolder::Member(it.id), key)));
+    let keys = nodes.chain(auditors).chain(operators).chain(members);
+    keys.map(|(holder, key)| (holder, key.as_bytes())).collect()
 }
 
 impl EpochChain {
     /// C7: checks the parties and keys that `next` adds to the newest epoch. A party that was removed
     /// may return with the keys that it last had. Ledgers of version 0.1.0 may break this rule, so
     /// it binds proposals and new votes, and no epoch proof.
+    ///
+    /// A chain that is not complete reports only the violations that its epochs prove.
     pub fn check_identities(&self, next: &Configuration) -> Result<(), ConfigurationError> {
-        let newest = self.current();
-        let current: BTreeMap<_, _> = iter_keys(newest.configuration()).collect();
-        let mut added: BTreeMap<_, _> =
-            iter_keys(next).filter(|(holder, key)| current.get(holder) != Some(key)).collect();
-        let mut added_keys: BTreeMap<_, _> =
-            added.iter().map(|(holder, key)| (key.as_bytes(), *holder)).collect();
-        added.retain(|holder, _| !current.contains_key(holder));
-        for committee in self.iter_committees().rev() {
-            let epoch = committee.epoch();
-            for (holder, key) in iter_keys(committee.configuration()) {
-                // The first match of a returning party has its last key.
-                match (added.remove(&holder), holder) {
-                    (Some(added_key), _) if added_key == key => {
-                        _ = added_keys.remove(key.as_bytes())
-                    }
-                    (None, _) | (_, KeyHolder::Auditor(_) | KeyHolder::Operator(_)) => {}
-                    _ => {
+        let current = list_keys(self.current().configuration(), &[]);
+        let added = &list_keys(next, &[]) - &current;
+        let mut added_keys = BTreeMap::from_iter(added.iter().map(|(holder, key)| (*key, *holder)));
+        let list_holders = |keys: &BTreeSet<_>| BTreeSet::from_iter(keys.iter().map(|(it, _)| *it));
+        let mut added_holders: BTreeSet<KeyHolder> =
+            &list_holders(&added) - &list_holders(&current);
+        let (mut checked, mut has_gap) = (&[][..], false);
+        for (age, committee) in self.iter_committees().rev().enumerate() {
+            let (epoch, configuration) = (committee.epoch(), committee.configuration());
+            has_gap |= epoch.0 + age as u64 != self.current().epoch().0;
+            let keys = list_keys(configuration, checked);
+            // The first epoch with a returning party has its last keys.
+            for holder in
+                added_holders.extract_if(.., |holder| keys.iter().any(|it| it.0 == *holder))
+            {
+                for pair @ (_, key) in added.iter().filter(|it| it.0 == holder) {
+                    if keys.contains(pair) || has_gap {
+                        added_keys.remove(key);
+                    } else if !matches!(holder, KeyHolder::Auditor(_) | KeyHolder::Operator(_)) {
                         return Err(ConfigurationError::ReusedId {
                             party: holder.to_string(),
                             epoch,
                         });
                     }
                 }
-                if let Some(new_holder) = added_keys.get(key.as_bytes()) {
+            }
+            for (holder, key) in &keys {
+                if let Some(new_holder) = added_keys.get(key) {
                     let (party, former_party) = (new_holder.to_string(), holder.to_string());
                     return Err(ConfigurationError::ReusedKey { party, former_party, epoch });
                 }
             }
+            checked = configuration.members.as_shared();
+            has_gap |= !configuration.members.is_complete();
         }
         Ok(())
     }
 
     /// The position from which entries with `member_id` belong to the party that has that ID now.
-    /// It is 0 unless the ledger reused the ID before C7 existed.
+    /// It is 0 unless the ledger reused the ID before C7 existed, and so in format version 1.
     pub fn get_member_start(&self, member_id: MemberId) -> Position {
-        // The key and first position of the oldest epoch so far that lists the member.
-        let mut oldest: Option<(&PublicKey, Epoch, u64)> = None;
-        for committee in self.iter_committees().rev() {
-            let Ok(key) = committee.get_member_key(member_id) else { continue };
-            if let Some((later_key, later_epoch, start)) = oldest
-                && later_epoch != committee.epoch().next()
-                && later_key != key
-            {
-                return Position(start);
+        let (mut start, mut previous) = (0, None::<(&Member, Epoch)>);
+        for committee in
+            self.iter_committees().take_while(|it| !it.format_version().has_member_tree())
+        {
+            let Some(member) = committee.configuration().members.find_member(member_id) else {
+                continue;
+            };
+            if previous.is_some_and(|(it, epoch)| {
+                epoch.next() != committee.epoch() && it.key != member.key
+            }) {
+                start = committee.genesis_block().checkpoint.size;
             }
-            oldest = Some((key, committee.epoch(), committee.genesis_block().checkpoint.size));
+            previous = Some((member, committee.epoch()));
         }
-        Position(0)
+        Position(start)
     }
 }

@@ -137,6 +137,15 @@ impl RecoveryPlan {
 
     /// Checks that the plan may end the epoch of `committee`, and returns the next committee.
     pub fn validate(&self, committee: &Committee) -> Result<Committee, VerifyError> {
+        self.record.change.validate(committee)?;
+        self.derive_next_committee(committee)
+    }
+
+    /// Like [`RecoveryPlan::validate`], for a change that is known to follow `committee`.
+    pub(crate) fn derive_next_committee(
+        &self,
+        committee: &Committee,
+    ) -> Result<Committee, VerifyError> {
         let Self { record, inclusion_proof, header } = self.clone();
         let Header { prepared: parent, checkpoint, .. } = header;
         let is_canonical = parent.height.0 < u64::MAX && {
@@ -152,8 +161,9 @@ impl RecoveryPlan {
                 "the header is not that of a recovery block of this epoch",
             ));
         }
-        self.record.change.validate(committee)?;
-        self.record.derive_next_committee(committee, &self.inclusion_proof, checkpoint)
+        self.record.change.configuration.validate()?;
+        let next = self.record.derive_next_committee(committee, &self.inclusion_proof, checkpoint);
+        next.map(Committee::mark_recovery)
     }
 
     pub fn sign(&self, operator_id: OperatorId, key: &SigningKey) -> OperatorSignature {

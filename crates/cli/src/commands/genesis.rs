@@ -48,7 +48,7 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         standby_nodes: Vec::new(),
         operators,
         auditors,
-        members,
+        members: members.into_iter().collect(),
     };
     genesis.validate().context("the parts do not form a valid configuration")?;
     write_cluster_file(&arguments.output, &genesis).or_usage_error()?;

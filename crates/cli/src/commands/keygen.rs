@@ -10,7 +10,7 @@ use nuvale_api::epoch_file::read_epochs;
 use nuvale_api::files::{check_exists, generate_key, read_key_file, write_key_file};
 use nuvale_node::{get_last_restore_file, get_restore_marker_file};
 use nuvale_types::{
-    AuditorId, ClientIdentity, Epoch, MemberId, NodeIdentity, OperatorId, PublicKey,
+    AuditorId, ClientIdentity, Epoch, Member, MemberId, NodeIdentity, OperatorId, PublicKey,
     validate_address,
 };
 
@@ -38,7 +38,7 @@ enum Command {
     /// Create a node's host key, enclave key and counter
     Node(NodeArguments),
     /// Create a member's key
-    Member(ClientArguments),
+    Member(MemberArguments),
     /// Create an auditor's key
     Auditor(ClientArguments),
     /// Create an operator's key
@@ -71,6 +71,15 @@ struct ClientArguments {
     key: PathBuf,
 }
 
+#[derive(clap::Args)]
+struct MemberArguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    /// The member's name, such as its BIC, which proposals and `nuvale verify` show
+    #[arg(long)]
+    name: Option<String>,
+}
+
 fn parse_address(address: &str) -> anyhow::Result<String> {
     validate_address(address)?;
     Ok(address.to_owned())
@@ -80,7 +89,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut part = PublicPart::default();
     match arguments.command {
         Command::Node(arguments) => part.nodes.push(create_node(arguments)?),
-        Command::Member(client) => part.members.push(client.create_identity(MemberId)?),
+        Command::Member(MemberArguments { client, name }) => {
+            let ClientIdentity { id, key } = client.create_identity(MemberId)?;
+            part.members.push(Member { name, ..Member::new(id, key) });
+        }
         Command::Auditor(client) => part.auditors.push(client.create_identity(AuditorId)?),
         Command::Operator(client) => part.operators.push(client.create_identity(OperatorId)?),
         Command::Rotate(location) => part.nodes.push(create_next_keys(&location)?),

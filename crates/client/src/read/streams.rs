@@ -74,9 +74,7 @@ impl Client {
         let is_known = || {
             let epochs = self.cluster().get_epochs();
             (0..=epochs.current().epoch().0).rev().any(|epoch| {
-                epochs
-                    .get_committee(Epoch(epoch))
-                    .is_ok_and(|it| it.get_member_key(member_id).is_ok())
+                epochs.get_committee(Epoch(epoch)).is_ok_and(|it| it.get_member(member_id).is_ok())
             })
         };
         self.fetch_epochs_until(is_known).await?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use nuvale_client::{ClientOptions, Error, StreamOptions, TimeRange};
 use nuvale_types::fixtures::derive_member_key;
-use nuvale_types::{ClientIdentity, Epoch, MemberId, NodeId, Position, StreamId, StreamKey};
+use nuvale_types::{Epoch, Member, MemberId, NodeId, Position, StreamId, StreamKey};
 use parking_lot::Mutex;
 
 use crate::mock::{Behavior, MockCluster, MockLedger, STREAM, build_payloads};
@@ -164,7 +164,7 @@ async fn start_with_hidden_epoch() -> MockCluster {
     }
     mock.set_behavior(0, Behavior::Serve(copy_ledger(&mock)));
     let (id, mut configuration) = (MemberId(9), mock.genesis.clone());
-    configuration.members.push(ClientIdentity { id, key: derive_member_key(id).public_key() });
+    configuration.members.push(Member::new(id, derive_member_key(id).public_key()));
     configuration.limits.max_streams_per_member = 5;
     mock.lock_ledger().change_configuration(configuration);
     mock

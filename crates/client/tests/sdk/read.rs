@@ -7,8 +7,7 @@ use nuvale_client::{
 };
 use nuvale_types::fixtures::{derive_auditor_key, derive_member_key};
 use nuvale_types::{
-    AuditorId, Checkpoint, ClientIdentity, Digest, Epoch, MemberId, NodeId, Position, StreamId,
-    StreamKey,
+    AuditorId, Checkpoint, Digest, Epoch, Member, MemberId, NodeId, Position, StreamId, StreamKey,
 };
 use parking_lot::Mutex;
 
@@ -162,7 +161,7 @@ async fn client_follows_epochs_to_its_own_key_and_a_new_node_address() {
     let key = derive_member_key(member_id);
     configuration.nodes[3].client_address = mock.add_listener(3).await;
     mock.lock_ledger().change_configuration(configuration.clone());
-    configuration.members.push(ClientIdentity { id: member_id, key: key.public_key() });
+    configuration.members.push(Member::new(member_id, key.public_key()));
     mock.lock_ledger().change_configuration(configuration.clone());
 
     let client = Client::new(mock.cluster.clone(), key, ClientOptions::default());

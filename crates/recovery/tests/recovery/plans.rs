@@ -88,7 +88,7 @@ fn every_quorum_of_operators_starts_the_same_epoch() {
     let error = epochs.extend(sign_plan(&plan, 0..4)).unwrap_err();
     assert_eq!(error, VerifyError::WrongSignatureCount { actual: 4, required: 5 });
     let mut other_record = ConfigurationRecord::clone(&plan.record);
-    other_record.change.configuration.members.clear();
+    other_record.change.configuration.members = Default::default();
     let swapped =
         EpochProof { record: other_record.into(), ..EpochProof::clone(&sign_plan(&plan, 0..5)) };
     assert!(epochs.extend(swapped.into()).is_err());

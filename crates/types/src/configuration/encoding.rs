@@ -1,5 +1,5 @@
-//! The signed encoding of a configuration. Its digest names a ledger, so the bytes of a released
-//! version never change.
+//! The stored and the signed encoding of a configuration. Its digest names a ledger, so the bytes of a
+//! released version never change.
 //!
 //! A field of a later version follows the fields of version 1, and is encoded only if a predicate of
 //! [`FormatVersion`] selects it. `Configuration::validate` must then refuse that field in an earlier
@@ -9,10 +9,14 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Configuration, ConfigurationError, FormatVersion};
+use crate::{
+    ClientIdentity, Configuration, ConfigurationError, Digest, Domain, FormatVersion, Member,
+    MemberId, MemberList,
+};
 
-impl BorshSerialize for Configuration {
-    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+impl Configuration {
+    /// Every field but the auditors and the members.
+    fn get_certifier_fields(&self) -> impl BorshSerialize {
         let Self {
             format_version,
             test_ledger,
@@ -22,11 +26,40 @@ impl BorshSerialize for Configuration {
             nodes,
             standby_nodes,
             operators,
-            auditors,
-            members,
+            auditors: _,
+            members: _,
         } = self;
-        (format_version, test_ledger, commit_rule, max_faulty, limits).serialize(writer)?;
-        (nodes, standby_nodes, operators, auditors, members).serialize(writer)
+        let settings = (format_version, test_ledger, commit_rule, max_faulty, limits);
+        (settings, nodes, standby_nodes, operators)
+    }
+
+    /// Covers all that the verification of a certificate or of an operator quorum depends on (C12).
+    pub fn compute_certifier_digest(&self) -> Digest {
+        Domain::Certifiers.hash(&self.get_certifier_fields())
+    }
+}
+
+/// Encodes a value as digests and signatures cover it: with the root of a member list instead of its members.
+pub(crate) struct Signed<'value, T>(pub &'value T);
+
+impl BorshSerialize for Signed<'_, Configuration> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self(configuration) = self;
+        if !configuration.format_version.has_member_tree() {
+            return configuration.serialize(writer);
+        }
+        let members = configuration.members.get_checkpoint();
+        (configuration.get_certifier_fields(), &configuration.auditors, members).serialize(writer)
+    }
+}
+
+impl BorshSerialize for Configuration {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.get_certifier_fields(), &self.auditors).serialize(writer)?;
+        if self.format_version.has_member_tree() {
+            return self.members.serialize(writer);
+        }
+        Vec::from_iter(self.members.iter().map(|member| (member.id, &member.key))).serialize(writer)
     }
 }
 
@@ -38,7 +71,13 @@ impl BorshDeserialize for Configuration {
             return Err(io::Error::new(io::ErrorKind::InvalidData, error));
         }
         let (test_ledger, commit_rule, max_faulty, limits) = <_>::deserialize_reader(reader)?;
-        let (nodes, standby_nodes, operators, auditors, members) = <_>::deserialize_reader(reader)?;
+        let (nodes, standby_nodes, operators, auditors) = <_>::deserialize_reader(reader)?;
+        let members = if format_version.has_member_tree() {
+            MemberList::deserialize_reader(reader)?
+        } else {
+            let members = Vec::<ClientIdentity<MemberId>>::deserialize_reader(reader)?;
+            members.into_iter().map(|member| Member::new(member.id, member.key)).collect()
+        };
         Ok(Self {
             format_version,
             test_ledger,

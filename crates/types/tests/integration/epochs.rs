@@ -119,7 +119,7 @@ fn an_invalid_configuration_names_the_cause() {
         (|edited| edited.format_version = FormatVersion(3), "format_version is 3"),
         (|edited| edited.max_faulty = 3, "needs at least 10 nodes"),
         (|edited| edited.nodes.truncate(3), "the number of nodes is 3"),
-        (|edited| edited.members.swap(0, 1), "the IDs of members"),
+        (|edited| edited.members.get_members_mut().swap(0, 1), "the IDs of members"),
         (|edited| edited.standby_nodes = edited.nodes[..1].to_vec(), "node 0 is listed both"),
         (|edited| edited.nodes[1].enclave_key = edited.nodes[0].enclave_key, "listed twice"),
         (|edited| edited.nodes[1].peer_address = "<b>:1".into(), "host:port"),

@@ -32,8 +32,8 @@ fn check_edit(history: &[Edit], edit: Edit) -> Result<(), String> {
     epochs.check_identities(&configuration).map_err(|error| error.to_string())
 }
 
-fn build_member(id: u32, key_id: u32) -> ClientIdentity<MemberId> {
-    ClientIdentity { id: MemberId(id), key: derive_member_key(MemberId(key_id)).public_key() }
+fn build_member(id: u32, key_id: u32) -> Member {
+    Member::new(MemberId(id), derive_member_key(MemberId(key_id)).public_key())
 }
 
 const REVOKE: Edit = |next| _ = next.members.pop();

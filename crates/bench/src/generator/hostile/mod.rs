@@ -39,7 +39,8 @@ impl HostileLoad {
     /// The hostile members follow the honest ones in `cluster.toml`.
     pub fn prepare_all(context: &RunContext<'_>) -> Result<Vec<Self>, BenchError> {
         let (workload, committee) = (context.workload, context.cluster.get_committee());
-        let members = &committee.configuration().members[workload.member_count as usize..];
+        let members =
+            &committee.configuration().members.as_shared()[workload.member_count as usize..];
         let prepare = |(settings, member_id): (&HostileMember, MemberId)| {
             Ok(Self {
                 settings: *settings,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use nuvale_types::{ClientRole, Configuration, Limits, Quorums};
+use nuvale_types::{ClientIdentity, Configuration, Limits, PublicKey, Quorums};
 
 /// Orders the settings before the nodes, operators, auditors and members.
 type Item = (u8, u32, String);
@@ -55,13 +55,29 @@ fn list_values(configuration: &Configuration) -> BTreeMap<Item, String> {
             }));
         }
     }
-    for (role, key) in configuration.iter_clients() {
-        let (rank, name, id) = match role {
-            ClientRole::Operator(id) => (2, "operator", id.0),
-            ClientRole::Auditor(id) => (3, "auditor", id.0),
-            ClientRole::Member(id) => (4, "member", id.0),
+    for ClientIdentity { id, key } in &configuration.operators {
+        values.insert((2, id.0, format!("operator {id} key")), key.to_string());
+    }
+    for ClientIdentity { id, key } in &configuration.auditors {
+        values.insert((3, id.0, format!("auditor {id} key")), key.to_string());
+    }
+    for member in &configuration.members {
+        let format_keys = |keys: &[PublicKey]| {
+            let keys = Vec::from_iter(keys.iter().map(PublicKey::to_string));
+            (!keys.is_empty()).then(|| keys.join(", "))
         };
-        values.insert((rank, id, format!("{name} {id} key")), key.to_string());
+        let name = member.name.as_ref().map(|name| format!("{name:?}"));
+        let suffix = name.as_ref().map_or_else(String::new, |name| format!(" of {name}"));
+        let fields = [
+            ("key", Some(member.key.to_string())),
+            ("second_key", format_keys(member.second_key.as_slice())),
+            ("read_keys", format_keys(&member.read_keys)),
+            ("suspended_keys", format_keys(&member.suspended_keys)),
+        ];
+        let get_item = |field| (4, member.id.0, format!("member {} {field}", member.id));
+        let iter_fields = fields.into_iter().filter_map(|(field, value)| Some((field, value?)));
+        values.extend(iter_fields.map(|(field, value)| (get_item(field), value + &suffix)));
+        values.extend(name.map(|name| (get_item("name"), name)));
     }
     values
 }

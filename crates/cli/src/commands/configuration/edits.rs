@@ -10,11 +10,12 @@ use nuvale_types::{
     NodeId, NodeIdentity, OperatorId,
 };
 
+use super::member_edits::{MemberEditor, MemberEdits};
 use super::text::read_edited_configuration;
 use crate::exit::ClassifyError;
 use crate::public_part::PublicPart;
 
-/// The options apply in this order. Those with a PART, an ID or an address can be repeated.
+/// The options with a PART, a key, an ID or an address can be repeated.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Changes")]
 pub struct Edits {
@@ -24,9 +25,11 @@ pub struct Edits {
     /// Add the members, auditors and operators in PART, and its nodes as standby nodes
     #[arg(long, value_name = "PART")]
     add: Vec<PathBuf>,
-    /// Give the parties in PART their new keys
+    /// Give the parties in PART their new keys. A member keeps its ID, its streams and its read keys
     #[arg(long, value_name = "PART")]
     rekey: Vec<PathBuf>,
+    #[command(flatten)]
+    members: MemberEdits,
     /// Move node I to other addresses
     #[arg(long, value_name = "I=PEER,CLIENT", value_parser = parse_addresses)]
     set_address: Vec<(NodeId, String, String)>,
@@ -42,7 +45,7 @@ pub struct Edits {
     /// Remove voting or standby node I
     #[arg(long, value_name = "I")]
     remove: Vec<NodeId>,
-    /// Revoke a key, such as member:17, auditor:0 or operator:3
+    /// Remove a party, such as member:17, auditor:0 or operator:3. For a stolen member key, use --rekey or --suspend
     #[arg(long, value_name = "ROLE:ID", value_parser = parse_role)]
     revoke: Vec<ClientRole>,
     /// The number of broken enclaves to tolerate [default: unchanged]
@@ -88,12 +91,18 @@ impl Edits {
             Some(path) => read_edited_configuration(path, current)?,
             None => current.configuration().clone(),
         };
-        add_part(&mut configuration, PublicPart::read_all(&self.add).or_usage_error()?)?;
-        replace_keys(&mut configuration, PublicPart::read_all(&self.rekey).or_usage_error()?)?;
+        let mut members = MemberEditor::new(&configuration.members)?;
+        let mut added = PublicPart::read_all(&self.add).or_usage_error()?;
+        members.add_members(std::mem::take(&mut added.members))?;
+        add_part(&mut configuration, added)?;
+        let mut rekeyed = PublicPart::read_all(&self.rekey).or_usage_error()?;
+        members.replace_keys(std::mem::take(&mut rekeyed.members))?;
+        replace_keys(&mut configuration, rekeyed)?;
+        self.members.apply(&mut members)?;
         self.edit_nodes(&mut configuration)?;
         for role in &self.revoke {
             match *role {
-                ClientRole::Member(id) => revoke_client("member", &mut configuration.members, id),
+                ClientRole::Member(id) => members.revoke_member(id),
                 ClientRole::Auditor(id) => {
                     revoke_client("auditor", &mut configuration.auditors, id)
                 }
@@ -113,7 +122,7 @@ impl Edits {
         configuration.standby_nodes.sort_by_key(|node| node.id);
         configuration.operators.sort_by_key(|operator| operator.id);
         configuration.auditors.sort_by_key(|auditor| auditor.id);
-        configuration.members.sort_by_key(|member| member.id);
+        configuration.members = members.into_list();
         Ok(configuration)
     }
 
@@ -160,8 +169,7 @@ fn add_part(configuration: &mut Configuration, part: PublicPart) -> anyhow::Resu
         configuration.standby_nodes.push(node);
     }
     add_clients("operator", &mut configuration.operators, part.operators)?;
-    add_clients("auditor", &mut configuration.auditors, part.auditors)?;
-    add_clients("member", &mut configuration.members, part.members)
+    add_clients("auditor", &mut configuration.auditors, part.auditors)
 }
 
 /// A node keeps its addresses.
@@ -171,8 +179,7 @@ fn replace_keys(configuration: &mut Configuration, part: PublicPart) -> anyhow::
         (node.host_key, node.enclave_key) = (host_key, enclave_key);
     }
     rekey_clients("operator", &mut configuration.operators, part.operators)?;
-    rekey_clients("auditor", &mut configuration.auditors, part.auditors)?;
-    rekey_clients("member", &mut configuration.members, part.members)
+    rekey_clients("auditor", &mut configuration.auditors, part.auditors)
 }
 
 fn add_clients<Id: Copy + Ord + Display>(

@@ -4,6 +4,7 @@ mod base64_field;
 mod carried_blocks;
 mod diff;
 mod edits;
+mod member_edits;
 mod proposal;
 mod text;
 
@@ -158,7 +159,7 @@ async fn propose_change(
     let current = epochs.current();
     let configuration = edits.apply(current)?;
     ensure!(configuration != *current.configuration(), "the proposal changes nothing");
-    let action = Action::Change(ConfigurationChange::new(current, configuration));
+    let action = Action::Change(Box::new(ConfigurationChange::new(current, configuration)));
     let proposal = Proposal::new(&epochs, action, Vec::new())?;
     proposal.create(output)?;
     print_line(proposal)
@@ -212,8 +213,10 @@ async fn submit_change(
     let Action::Change(change) = proposal.action().clone() else {
         bail!("{path:?} is a recovery plan or a loss, which `nuvale recovery install` applies");
     };
-    let record =
-        ConfigurationRecord { change, signatures: proposal.get_quorum_signatures()?.to_vec() };
+    let record = ConfigurationRecord {
+        change: *change,
+        signatures: proposal.get_quorum_signatures()?.to_vec(),
+    };
     let (key, next) = (options.load_key().or_usage_error()?.public_key(), &record.change);
     // The saved epochs may show already that this change has retired the key.
     let client = match proposal.committee().find_role(&key) {

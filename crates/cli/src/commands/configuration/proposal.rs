@@ -24,7 +24,7 @@ const PROPOSAL_FILE_VERSION: u8 = 1;
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Action {
     /// C1.
-    Change(ConfigurationChange),
+    Change(Box<ConfigurationChange>),
     /// C5.
     Recovery(Box<RecoveryPlan>),
     /// J6: the digest of the proposal's loss. It starts no epoch.

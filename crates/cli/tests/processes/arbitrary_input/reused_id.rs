@@ -6,12 +6,12 @@ use nuvale_api::proto::{Freshness, ReadStreamRequest, ReadStreamResponse};
 use prost::Message;
 
 use super::{connect_tls, frame_message, send_call};
-use crate::reconfiguration::identities::reuse_member_id;
-use crate::support::TestCluster;
+use crate::reconfiguration::identities::{create_legacy_cluster, reuse_member_id};
 
 #[tokio::test]
 async fn a_stream_has_the_same_length_at_every_size_before_the_members_start() {
-    let mut cluster = TestCluster::start(4).await;
+    let mut cluster = create_legacy_cluster().await;
+    cluster.start_and_wait().await;
     reuse_member_id(&mut cluster).await;
     let append = "append --key new.key --node 0 --stream 1 --timeout 60s --lines -";
     cluster.invoke_as_operator(append).with_input("own").read_json().await;

@@ -1,12 +1,12 @@
 //! C7: a member that has the ID of a former member.
 
 use super::*;
-use crate::reconfiguration::identities::reuse_member_id;
+use crate::reconfiguration::identities::{create_legacy_cluster, reuse_member_id};
 use crate::support::get_numbers;
 
 #[tokio::test]
 async fn a_member_with_a_reused_id_lists_its_entries_and_needs_no_archive_for_a_local_time_range() {
-    let mut cluster = TestCluster::create(4).await;
+    let mut cluster = create_legacy_cluster().await;
     let ((path, url), node_ids) = (get_archive_directory(&cluster), cluster.list_nodes());
     configure_archive(&cluster, &url, "").await;
     cluster.start_and_wait().await;

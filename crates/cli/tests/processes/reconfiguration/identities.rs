@@ -9,7 +9,7 @@ use nuvale_api::files::{read_json_file, read_key_file};
 use nuvale_client::ClientOptions;
 use nuvale_recovery::RebuiltChain;
 use nuvale_types::{
-    ClientIdentity, ConfigurationChange, ConfigurationRecord, Epoch, MemberId, NodeId, OperatorId,
+    ConfigurationChange, ConfigurationRecord, Epoch, Member, MemberId, NodeId, OperatorId,
     OperatorSignature, Receipt, Salt, SigningKey, StreamHead, StreamId, StreamKey, Submission,
     SubmissionHeader,
 };
@@ -28,10 +28,10 @@ fn sign_as_operators(
 }
 
 /// Creates `new.key` and `new.toml` for another bank with the ID of member 3.
-async fn generate_new_member(cluster: &TestCluster) -> ClientIdentity<MemberId> {
+async fn generate_new_member(cluster: &TestCluster) -> Member {
     cluster.generate_part("new.toml", "member --id 3 --key new.key").await;
     let key = read_key_file(cluster.resolve_path("new.key")).unwrap().public_key();
-    ClientIdentity { id: MemberId(3), key }
+    Member::new(MemberId(3), key)
 }
 
 #[tokio::test]
@@ -64,6 +64,18 @@ async fn commands_and_nodes_refuse_the_id_of_a_revoked_member() {
     assert!(error.contains(message), "{error}");
 }
 
+/// Only a ledger of format version 1 can have a reused ID. Starts no node.
+pub async fn create_legacy_cluster() -> TestCluster {
+    TestCluster::create_from(nuvale_setup::ClusterSpecification {
+        node_count: 4,
+        member_count: 4,
+        test_ledger: true,
+        format_version: nuvale_types::FormatVersion::V1,
+        ..Default::default()
+    })
+    .await
+}
+
 /// Gives `new.key` the ID of member 3, who has an entry in stream 0. No command or node accepts the reuse
 /// any more, so a hand-made recovery proof creates the ledger.
 pub async fn reuse_member_id(cluster: &mut TestCluster) {
@@ -93,7 +105,8 @@ pub async fn reuse_member_id(cluster: &mut TestCluster) {
 
 #[tokio::test]
 async fn a_member_with_a_reused_id_reads_no_payload_of_the_former_member() {
-    let mut cluster = TestCluster::start(4).await;
+    let mut cluster = create_legacy_cluster().await;
+    cluster.start_and_wait().await;
     reuse_member_id(&mut cluster).await;
     let invoke =
         |arguments: &str| cluster.invoke_as_operator(&format!("{arguments} --key new.key"));
@@ -118,7 +131,8 @@ async fn a_member_with_a_reused_id_reads_no_payload_of_the_former_member() {
 /// Release 0.1.0 let the new member continue the stream. A hand-made submission does that here.
 #[tokio::test]
 async fn a_member_with_a_reused_id_reads_its_part_of_a_stream_of_the_former_member() {
-    let mut cluster = TestCluster::start(4).await;
+    let mut cluster = create_legacy_cluster().await;
+    cluster.start_and_wait().await;
     reuse_member_id(&mut cluster).await;
     let list_as_auditor = async || cluster.invoke_as_auditor("list --member 3").read_json().await;
     let former: Receipt = serde_json::from_value(list_as_auditor().await.remove(0)).unwrap();
