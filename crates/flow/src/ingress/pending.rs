@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use nuvale_execution::{ExecutedBlock, StreamTable};
-use nuvale_types::{Digest, Position, StreamHead, StreamKey, Submission};
+use nuvale_types::{Digest, NodeId, Position, StreamHead, StreamKey, Submission};
 
 use super::Outcome;
 use super::credit::get_cost;
@@ -49,6 +49,8 @@ pub struct PendingSubmissions {
     admission_count: u64,
     /// For the caller to drain.
     pub resolved: Vec<(Waiter, Outcome)>,
+    /// The calls in `resolved` whose submission a batch of this node has appended. For the caller to drain.
+    pub originated: Vec<CallId>,
 }
 
 fn find_index(chain: &VecDeque<Pending>, first_sequence: u64) -> Option<usize> {
@@ -57,7 +59,8 @@ fn find_index(chain: &VecDeque<Pending>, first_sequence: u64) -> Option<usize> {
 
 impl PendingSubmissions {
     pub fn new(committed: StreamTable) -> Self {
-        Self { committed, chains: HashMap::default(), admission_count: 0, resolved: Vec::new() }
+        let (chains, resolved, originated) = Default::default();
+        Self { committed, chains, admission_count: 0, resolved, originated }
     }
 
     /// Returns `None` if the submission is a copy of a pending one.
@@ -124,9 +127,11 @@ impl PendingSubmissions {
     }
 
     /// Resolves what `block` appends, and what competes with that.
-    pub fn apply_block(&mut self, block: &ExecutedBlock) {
+    pub fn apply_block(&mut self, block: &ExecutedBlock, own_id: NodeId) {
         self.committed.apply_block(block);
-        for (Position(first_position), submission) in block.iter_appended() {
+        let origins = (block.execution.appended.iter())
+            .map(|appended| block.full_block.batches[appended.batch_index].header().origin);
+        for ((Position(first_position), submission), origin) in block.iter_appended().zip(origins) {
             let Some(chain) = self.chains.get_mut(&submission.stream()) else { continue };
             let Some(own) =
                 chain.pop_front_if(|first| first.admission.digest == submission.digest())
@@ -136,6 +141,9 @@ impl PendingSubmissions {
             };
             let appended =
                 Outcome::Appended(first_position..first_position + submission.entry_count());
+            if origin == own_id {
+                self.originated.extend(own.waiters.iter().map(|waiter| waiter.call_id));
+            }
             self.resolved.extend(own.waiters.into_iter().map(|waiter| (waiter, appended.clone())));
             if chain.is_empty() {
                 self.chains.remove(&submission.stream());

@@ -70,11 +70,14 @@ pub struct Response<Proof> {
     /// What the node suggests. See [`crate::Answers::group_interval`].
     pub group_interval: Duration,
     pub suggested_node: Option<NodeId>,
+    /// What the node claims. See [`crate::Answers::is_origin`].
+    pub is_origin: bool,
 }
 
 impl<Proof> Response<Proof> {
     pub fn new(group_interval: Duration) -> Self {
-        Self { appended: Vec::new(), refused: Vec::new(), group_interval, suggested_node: None }
+        let (appended, refused) = Default::default();
+        Self { appended, refused, group_interval, suggested_node: None, is_origin: false }
     }
 }
 
@@ -170,7 +173,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         if !is_current && self.routing.find_standby_call(call_id).is_none() {
             return;
         }
-        let Response { appended, refused, group_interval, suggested_node } = response;
+        let Response { appended, refused, group_interval, suggested_node, .. } = response;
         let oldest = appended.first().map(|(transmission, ..)| transmission.clone());
         let has_progress = self.resolve_entries(now, |machine| {
             for (transmission, position, proof) in appended {

@@ -46,6 +46,7 @@ pub(crate) fn build_response<Proof: Clone>(
 ) -> Response<Proof> {
     let mut response = Response::new(reply.group_interval);
     response.suggested_node = reply.suggested_node;
+    response.is_origin = reply.is_origin;
     for (index, positions) in reply.appended {
         response.appended.push((get_transmission(index), Position(positions.start), proof.clone()));
     }
