@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_flow::peer::Channel;
 use nuvale_types::{
-    Block, BlockId, Certificate, Digest, Epoch, EpochProof, Evidence, Height, NodeId, Signature,
-    SignedStatement, Timeout, View,
+    Block, BlockId, Certificate, Digest, Epoch, EpochProof, Evidence, Height, Lock, NodeId,
+    Signature, SignedStatement, Timeout, View,
 };
 
 use crate::{
@@ -31,6 +31,10 @@ pub enum Message {
         /// Where to fetch each of the block's batches first. Empty in a small cluster.
         origins: Vec<NodeId>,
     },
+    /// S8: the sender's signatures on the leader's proposals.
+    Echoes(Vec<Vote>),
+    /// S8: a lock that the recipient may lack.
+    Lock(Arc<Lock>),
     /// S2: the sender's votes.
     Votes(Vec<Vote>),
     /// A commit certificate that the recipient may lack.
@@ -138,6 +142,8 @@ impl Message {
         matches!(
             self,
             Self::Proposal { .. }
+                | Self::Echoes(_)
+                | Self::Lock(_)
                 | Self::Votes(_)
                 | Self::Report(_)
                 | Self::NewView { .. }
@@ -158,7 +164,7 @@ impl Message {
     }
 }
 
-/// Carries the proposal signature, so that voters who were sent different blocks expose the leader.
+/// A vote or an echo. It carries the proposal signature, so that nodes that were sent different blocks expose the leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Vote {
     pub block: BlockId,

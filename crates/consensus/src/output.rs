@@ -19,7 +19,7 @@ pub enum Recipients {
 /// A connection to the enclave. Each has at most one request in flight.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EnclaveChannel {
-    /// Proposals, which wait for no fsync.
+    /// Proposals and echoes, which wait for no fsync.
     Proposal,
     /// Requests that move the counter.
     Counter,

@@ -1,6 +1,8 @@
-//! Sends this node's votes, and times the repetition of its messages of one view.
+//! Sends this node's echoes and votes, and times the repetition of its messages of one view.
 
-use nuvale_types::BlockId;
+use std::sync::Arc;
+
+use nuvale_types::{BlockId, Height, Lock};
 
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
@@ -8,15 +10,53 @@ use crate::output::Outbox;
 use crate::timers::{Timer, Timers};
 use crate::{Message, Timestamp, Vote, VoteRouting};
 
+/// Limits the repetitions of one message to the longest view timeout. A view that outlasts it does not
+/// need the block, which may never get a quorum (B3).
+#[derive(Clone, Copy, Debug)]
+struct Repetition<T> {
+    item: T,
+    sent_at: Timestamp,
+    repeat_count: u32,
+}
+
+impl<T: Copy> Repetition<T> {
+    fn new(item: T, now: Timestamp) -> Self {
+        Self { item, sent_at: now, repeat_count: 0 }
+    }
+
+    fn poll_item(&mut self, config: &EpochConfig, now: Timestamp) -> Option<T> {
+        let interval = config.settings.retry_interval;
+        let is_due = self.repeat_count * interval < config.settings.max_view_timeout
+            && now >= self.sent_at + interval;
+        is_due.then(|| {
+            (self.sent_at, self.repeat_count) = (now, self.repeat_count + 1);
+            self.item
+        })
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Repeater {
-    last_vote: Option<(Vote, Timestamp)>,
-    /// How often `last_vote` was repeated.
-    repeat_count: u32,
+    last_echo: Option<Repetition<Vote>>,
+    last_vote: Option<Repetition<Vote>>,
+    /// The certified height above which a locked block waits.
+    waiting_lock: Option<Repetition<Height>>,
     leader_change_sent_at: Timestamp,
 }
 
 impl Repeater {
+    pub fn send_echoes(
+        &mut self,
+        echoes: Vec<Vote>,
+        config: &EpochConfig,
+        environment: &mut Environment,
+    ) {
+        if let Some(&last) = echoes.last() {
+            self.last_echo = Some(Repetition::new(last, environment.now()));
+            route_message(last.block, Message::Echoes(echoes), config, &mut environment.outbox);
+        }
+    }
+
     pub fn send_votes(
         &mut self,
         votes: Vec<Vote>,
@@ -24,27 +64,42 @@ impl Repeater {
         environment: &mut Environment,
     ) {
         if let Some(&last) = votes.last() {
-            (self.last_vote, self.repeat_count) = (Some((last, environment.now())), 0);
-            route_votes(last.block, votes, config, &mut environment.outbox);
+            self.last_vote = Some(Repetition::new(last, environment.now()));
+            route_message(last.block, Message::Votes(votes), config, &mut environment.outbox);
         }
     }
 
-    /// Repeats the vote for `block`, which the leader's heartbeat asks for, for at least the longest view
-    /// timeout. A view that outlasts it does not need the block, which may never get a quorum (B3).
-    pub fn repeat_vote(
+    /// Repeats the echo and the vote for `block`, which the leader's heartbeat asks for.
+    pub fn repeat_signatures(
         &mut self,
         block: BlockId,
         config: &EpochConfig,
         environment: &mut Environment,
     ) {
-        if let Some((vote, sent_at)) = self.last_vote
-            && vote.block == block
-            && self.repeat_count * config.settings.retry_interval < config.settings.max_view_timeout
-            && environment.now() >= sent_at + config.settings.retry_interval
-        {
-            self.last_vote = Some((vote, environment.now()));
-            self.repeat_count += 1;
-            route_votes(block, vec![vote], config, &mut environment.outbox);
+        let now = environment.now();
+        let poll_vote = |last: &mut Option<Repetition<Vote>>| {
+            last.as_mut().filter(|last| last.item.block == block)?.poll_item(config, now)
+        };
+        let echo = poll_vote(&mut self.last_echo).map(|echo| Message::Echoes(vec![echo]));
+        let vote = poll_vote(&mut self.last_vote).map(|vote| Message::Votes(vec![vote]));
+        for message in echo.into_iter().chain(vote) {
+            route_message(block, message, config, &mut environment.outbox);
+        }
+    }
+
+    /// Broadcasts `lock`, whose block is above `certified_height`, while that height does not advance.
+    pub fn repeat_lock(
+        &mut self,
+        lock: Option<&Arc<Lock>>,
+        certified_height: Height,
+        config: &EpochConfig,
+        environment: &mut Environment,
+    ) {
+        self.waiting_lock.take_if(|waiting| waiting.item != certified_height);
+        let (Some(lock), now) = (lock, environment.now()) else { return };
+        let waiting = self.waiting_lock.get_or_insert(Repetition::new(certified_height, now));
+        if waiting.poll_item(config, now).is_some() {
+            environment.outbox.broadcast(Message::Lock(lock.clone()));
         }
     }
 
@@ -58,11 +113,12 @@ impl Repeater {
     }
 }
 
-fn route_votes(block: BlockId, votes: Vec<Vote>, config: &EpochConfig, outbox: &mut Outbox) {
+/// `message` has echoes or votes, the last of which is for `block`.
+fn route_message(block: BlockId, message: Message, config: &EpochConfig, outbox: &mut Outbox) {
     let leader_id = config.committee.get_leader(block.view);
     match config.settings.vote_routing {
-        VoteRouting::All => outbox.broadcast(Message::Votes(votes)),
+        VoteRouting::All => outbox.broadcast(message),
         VoteRouting::Leader if leader_id == config.node_id => {}
-        VoteRouting::Leader => outbox.send(leader_id, Message::Votes(votes)),
+        VoteRouting::Leader => outbox.send(leader_id, message),
     }
 }

@@ -17,7 +17,7 @@ use nuvale_types::{LedgerId, NodeId, PublicKey};
 use crate::{Enclave, write_frame};
 
 /// Changes with the encoding of [`Identity`], of a request or of a response.
-pub const PROTOCOL_VERSION: u32 = 5;
+pub const PROTOCOL_VERSION: u32 = 6;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The enclave starts each connection with a frame that holds [`PROTOCOL_VERSION`], and then this one.

@@ -87,6 +87,24 @@ pub enum Request {
     CheckWrite {
         max_age_ms: u32,
     },
+    /// S8: like `Propose` for the last `echo_count` of `headers`, which form a chain in one view. The
+    /// others link those to the last echo.
+    Echo {
+        headers: Vec<Header>,
+        echo_count: u32,
+    },
+}
+
+impl Request {
+    /// E4: the epoch and view of a request that needs nothing else to be durable.
+    pub fn find_proposal_view(&self) -> Option<(Epoch, View)> {
+        let header = match self {
+            Self::Propose(header) => header,
+            Self::Echo { headers, .. } => headers.first()?,
+            _ => return None,
+        };
+        Some((header.epoch, header.view))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,7 +4,7 @@ use nuvale_types::{BlockId, Epoch, Header, LedgerId, SigningKey, Statement, View
 
 use crate::{Counter, LastVote, Refusal, Request, Response};
 
-/// Which proposal the enclave may sign next in the counter's view. It is not durable (E4).
+/// Which proposal or echo the enclave may sign next in the counter's view. It is not durable (E4).
 #[derive(Clone, Copy, Debug)]
 enum NextProposal {
     /// The enclave may have proposed in this view before it restarted.
@@ -13,8 +13,8 @@ enum NextProposal {
     ChildOf(BlockId),
 }
 
-/// The caller makes [`Signer::counter`] durable before it releases a response. For a proposal only
-/// the counter's epoch and view need to be durable (E4).
+/// The caller makes [`Signer::counter`] durable before it releases a response. For a proposal or
+/// an echo, only the counter's epoch and view need to be durable (E4).
 #[derive(Clone, Debug)]
 pub struct Signer {
     key: SigningKey,
@@ -46,7 +46,10 @@ impl Signer {
 
     fn try_handle_request(&mut self, request: &Request) -> Result<Response, Refusal> {
         let statements = match *request {
-            Request::Propose(ref header) => vec![self.admit_proposal(header)?],
+            Request::Propose(ref header) => self.admit_proposals(&[**header], 1)?,
+            Request::Echo { ref headers, echo_count } => {
+                self.admit_proposals(headers, echo_count as usize)?
+            }
             Request::Vote { ref headers, vote_count } => {
                 self.admit_votes(headers, vote_count as usize)?
             }
@@ -117,19 +120,33 @@ impl Signer {
         self.enter_view(header.epoch, header.view)
     }
 
-    /// E1: the proposals of a view form one chain.
-    fn admit_proposal(&mut self, header: &Header) -> Result<Statement, Refusal> {
-        self.enter_header_view(header)?;
-        match self.next_proposal {
+    /// E1: the proposals or echoes of a view form one chain.
+    fn admit_proposals(
+        &mut self,
+        headers: &[Header],
+        signed_count: usize,
+    ) -> Result<Vec<Statement>, Refusal> {
+        let link_count = count_links(headers, signed_count)?;
+        self.enter_header_view(&headers[0])?;
+        let mut previous = match self.next_proposal {
             NextProposal::Forbidden => return Err(Refusal::RestartedInView),
-            NextProposal::ChildOf(parent) if !is_child(header, parent) => {
+            NextProposal::Any => None,
+            NextProposal::ChildOf(parent) => Some(parent),
+        };
+        let mut ids = Vec::with_capacity(headers.len());
+        for header in headers {
+            if !self.is_in_scope(header) || previous.is_some_and(|it| !is_child(header, it)) {
                 return Err(Refusal::NotOneChain);
             }
-            NextProposal::Any | NextProposal::ChildOf(_) => {}
+            ids.push(*previous.insert(header.compute_id()));
         }
-        let id = header.compute_id();
-        self.next_proposal = NextProposal::ChildOf(id);
-        Ok(Statement::Proposal(id))
+        self.next_proposal = NextProposal::ChildOf(ids[ids.len() - 1]);
+        Ok(ids.into_iter().skip(link_count).map(Statement::Proposal).collect())
+    }
+
+    fn is_in_scope(&self, header: &Header) -> bool {
+        (header.ledger_id, header.epoch, header.view)
+            == (self.ledger_id, self.counter.epoch, self.counter.view)
     }
 
     /// E1: the votes of a view form one chain, along which `prepared.height` never decreases.
@@ -138,13 +155,8 @@ impl Signer {
         headers: &[Header],
         vote_count: usize,
     ) -> Result<Vec<Statement>, Refusal> {
-        let link_count = headers
-            .len()
-            .checked_sub(vote_count)
-            .filter(|_| vote_count > 0)
-            .ok_or(Refusal::NotOneChain)?;
+        let link_count = count_links(headers, vote_count)?;
         self.enter_header_view(&headers[0])?;
-        let scope = (self.ledger_id, self.counter.epoch, self.counter.view);
         let mut previous =
             self.counter.last_vote.filter(|vote| vote.block.view == self.counter.view);
         let mut votes = Vec::with_capacity(vote_count);
@@ -152,7 +164,7 @@ impl Signer {
             let block = header.compute_id();
             let is_chained = previous
                 .is_none_or(|previous| previous.block == block || is_child(header, previous.block));
-            if !is_chained || (header.ledger_id, header.epoch, header.view) != scope {
+            if !is_chained || !self.is_in_scope(header) {
                 return Err(Refusal::NotOneChain);
             }
             if previous.is_some_and(|previous| header.prepared.height < previous.prepared_height) {
@@ -191,6 +203,11 @@ impl Signer {
         let signed = *self.counter.view_start.get_or_insert(statement);
         (signed == statement).then_some(signed).ok_or(Refusal::AlreadySigned)
     }
+}
+
+/// How many of `headers` precede the `signed_count` last ones, which must be at least one.
+fn count_links(headers: &[Header], signed_count: usize) -> Result<usize, Refusal> {
+    headers.len().checked_sub(signed_count).filter(|_| signed_count > 0).ok_or(Refusal::NotOneChain)
 }
 
 fn is_child(header: &Header, parent: BlockId) -> bool {

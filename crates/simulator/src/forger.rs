@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use nuvale_consensus::{Envelope, Message, Report, Vote};
 use nuvale_types::{
-    Block, BlockId, Certificate, Committee, Digest, Header, Justification, Signature,
+    Block, BlockId, Certificate, Committee, Digest, Header, Justification, Lock, Signature,
     SignedStatement, Statement, Timeout, View,
 };
 
@@ -93,7 +93,13 @@ impl Forgery<'_> {
         match message {
             Message::Proposal { block, .. } => self.alter_block(block),
             Message::Blocks(blocks) => blocks.iter_mut().for_each(|block| self.alter_block(block)),
-            Message::Votes(votes) => votes.iter_mut().for_each(|vote| self.alter_vote(vote)),
+            Message::Echoes(echoes) => {
+                echoes.iter_mut().for_each(|echo| self.alter_vote(echo, Statement::Proposal))
+            }
+            Message::Lock(lock) => self.alter_lock(Arc::make_mut(lock)),
+            Message::Votes(votes) => {
+                votes.iter_mut().for_each(|vote| self.alter_vote(vote, Statement::Vote))
+            }
             Message::Certificate(certificate) => self.alter_certificate(certificate),
             Message::Heartbeat { certificate: Some(certificate), .. }
                 if self.random.draw_bool(0.5) =>
@@ -228,12 +234,19 @@ impl Forgery<'_> {
         }
     }
 
-    fn alter_vote(&mut self, vote: &mut Vote) {
+    fn alter_vote(&mut self, vote: &mut Vote, build_statement: fn(BlockId) -> Statement) {
         if self.random.draw_bool(0.25) {
             vote.signature = vote.proposal_signature;
         } else {
             self.alter_block_id(&mut vote.block);
-            vote.signature = self.sign_statement(Statement::Vote(vote.block)).signature;
+            vote.signature = self.sign_statement(build_statement(vote.block)).signature;
+        }
+    }
+
+    fn alter_lock(&mut self, lock: &mut Lock) {
+        match self.random.draw_index(0..3) {
+            0 => self.alter_block_id(&mut lock.block),
+            _ => alter_list(&mut lock.signatures, self.random),
         }
     }
 

@@ -147,9 +147,17 @@ impl Committee {
     /// The number of votes that commit a header's own checkpoint.
     pub fn get_one_round_threshold(&self) -> usize {
         match self.configuration.commit_rule {
+            CommitRule::Hybrid if self.has_echo_round() => self.quorums.quorum,
             CommitRule::Hybrid => self.quorums.fast_quorum,
             CommitRule::EnclaveOnly => self.quorums.majority,
         }
+    }
+
+    /// S8: whether a vote needs a lock. Where `fast_quorum` is `quorum`, one round suffices without it.
+    pub fn has_echo_round(&self) -> bool {
+        self.format_version().commits_in_one_round()
+            && self.configuration.commit_rule == CommitRule::Hybrid
+            && self.quorums.fast_quorum > self.quorums.quorum
     }
 
     /// V4: among any `quorum` reports, this many contain each block that has committed in one round.

@@ -53,6 +53,11 @@ impl FormatVersion {
     pub fn may_have_legacy_block_times(self) -> bool {
         self == Self::V1
     }
+
+    /// S4, S8: whether `quorum` votes commit a header's own checkpoint. No version has this rule yet.
+    pub fn commits_in_one_round(self) -> bool {
+        false
+    }
 }
 
 impl Header {

@@ -22,7 +22,7 @@ use crate::{
 )]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Statement {
-    /// S1.
+    /// S1. Signed by any node but the leader, it is an *echo* (S8).
     Proposal(BlockId),
     /// S2.
     Vote(BlockId),

@@ -103,7 +103,9 @@ impl Core {
             return None;
         }
         self.preserve_vote_proofs(block.height, outbox);
-        self.votes.remove_below_height(Height(block.height.0.saturating_sub(PIPELINE_WINDOW)));
+        let lowest_height = Height(block.height.0.saturating_sub(PIPELINE_WINDOW));
+        self.votes.remove_below_height(lowest_height);
+        self.locks.remove_below_height(lowest_height);
         Some(self.chain.commit(certificate))
     }
 

@@ -147,6 +147,14 @@ impl Chain {
         self.pending.get_blocks().get(&key)
     }
 
+    /// A pending child of `parent` in the same view.
+    pub fn find_pending_child(&self, parent: BlockId) -> Option<&PendingBlock> {
+        let height = parent.height.next();
+        let keys = (height, Digest::ZERO)..=(height, Digest([u8::MAX; 32]));
+        let mut blocks = self.pending.get_blocks().range(keys).map(|(_, pending)| pending);
+        blocks.find(|it| (it.id.view, it.block.header.parent) == (parent.view, parent.digest))
+    }
+
     /// `key` and its ancestors as far as they are pending, highest first, and the block below them.
     pub fn list_pending_chain(&self, mut key: BlockKey) -> (Vec<&PendingBlock>, BlockKey) {
         let mut blocks = Vec::new();

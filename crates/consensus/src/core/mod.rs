@@ -1,10 +1,12 @@
-//! The rules on which safety depends: validation and votes (S2, S3), certificates (S4) and the leader
-//! change (V2 to V5). The core reads no clock and sends no message. Its only outputs are log records
+//! The rules on which safety depends: validation, echoes and votes (S2, S3, S8), certificates (S4) and
+//! the leader change (V2 to V5). The core reads no clock and sends no message. Its only outputs are log records
 //! and requests to the enclave.
 
 mod certificates;
 mod chain;
+mod echoing;
 mod leader_change;
+mod locks;
 mod log;
 mod pending;
 mod report;
@@ -23,7 +25,9 @@ use nuvale_execution::{Execution, LoggedVotes};
 use nuvale_types::{BlockId, NodeId, View};
 
 pub(crate) use self::chain::{Chain, get_key, get_parent_key, get_ref_key, remove_below};
+use self::echoing::EchoQueue;
 use self::leader_change::LeaderChange;
+use self::locks::LockCollector;
 use self::log::Log;
 pub(crate) use self::pending::{PendingBlock, Requirement};
 pub use self::report::Report;
@@ -41,6 +45,7 @@ pub(crate) struct Core {
     log: Log,
     enclave: EnclaveState,
     votes: VoteCollector,
+    locks: LockCollector,
     /// Each node's newest report for a view that this node leads and has not entered.
     early_reports: BTreeMap<NodeId, Report>,
     /// Of the block that this node proposed last, until it is validated.
@@ -62,6 +67,7 @@ struct ViewState {
     /// Whether a block of this view is validated, which shows its view certificate.
     has_started: bool,
     change: LeaderChange,
+    echo_queue: EchoQueue,
     vote_queue: VoteQueue,
 }
 
@@ -71,6 +77,7 @@ impl ViewState {
             number,
             has_started: false,
             change: LeaderChange::default(),
+            echo_queue: EchoQueue::default(),
             vote_queue: VoteQueue::new(config.epoch(), number, counter),
         }
     }
@@ -97,6 +104,7 @@ impl Core {
             log: Log::new(logged_votes),
             enclave: EnclaveState::new(counter),
             votes: VoteCollector::default(),
+            locks: LockCollector::default(),
             early_reports: BTreeMap::new(),
             proposed_execution: None,
         }
@@ -164,6 +172,7 @@ impl Core {
     pub fn enter_view(&mut self, view: View) {
         assert!(view > self.view.number, "view {view} does not follow view {}", self.view.number);
         self.votes.remove_below_view(view);
+        self.locks.remove_below_view(view);
         self.view = ViewState::new(view, &self.config, &self.enclave.counter);
     }
 
@@ -171,7 +180,7 @@ impl Core {
     pub fn enter_epoch(&mut self, config: EpochConfig) {
         assert_eq!(config.epoch(), self.chain.state().committee().epoch());
         self.config = config;
-        self.votes = VoteCollector::default();
+        (self.votes, self.locks) = Default::default();
         self.early_reports.clear();
         self.view = ViewState::new(self.get_first_view(), &self.config, &self.enclave.counter);
     }

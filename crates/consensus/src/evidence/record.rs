@@ -3,11 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
-    Block, BlockId, Certificate, Committee, Epoch, EpochChain, Header, Height, Justification,
+    Block, BlockId, Certificate, Committee, Epoch, EpochChain, Header, Height, Justification, Lock,
     NodeId, Signature, SignedStatement, Statement, View,
 };
 
-use crate::{Message, Report};
+use crate::{Message, Report, Vote};
 
 /// The most headers of one record. The proof of a report has no more (V2).
 pub(super) const MAX_RECORD_HEADERS: usize = PIPELINE_WINDOW as usize;
@@ -107,13 +107,9 @@ impl<F: FnMut(StatementRecord)> Extractor<'_, F> {
                 page.get_blocks().iter().for_each(|it| self.extract_from_block(&it.block));
                 page.certificates.iter().for_each(|it| self.extract_from_certificate(it));
             }
-            Message::Votes(votes) => {
-                for vote in votes {
-                    let (statement, signature) = (Statement::Vote(vote.block), vote.signature);
-                    self.emit_statement(SignedStatement { node_id: sender, statement, signature });
-                    self.emit_proposal(vote.block, vote.proposal_signature, &[]);
-                }
-            }
+            Message::Echoes(echoes) => self.extract_from_votes(sender, echoes, Statement::Proposal),
+            Message::Lock(lock) => self.extract_from_lock(lock),
+            Message::Votes(votes) => self.extract_from_votes(sender, votes, Statement::Vote),
             Message::Report(report) => self.extract_from_report(report),
             Message::NewView { reports, .. } => {
                 reports.iter().for_each(|report| self.extract_from_report(report))
@@ -135,6 +131,24 @@ impl<F: FnMut(StatementRecord)> Extractor<'_, F> {
     pub fn extract_from_certificate(&mut self, certificate: &Certificate) {
         let statement = Statement::Vote(certificate.header.compute_id());
         certificate.votes.iter().for_each(|vote| self.emit_statement(vote.attach_to(statement)));
+    }
+
+    fn extract_from_votes(
+        &mut self,
+        node_id: NodeId,
+        votes: &[Vote],
+        build_statement: fn(BlockId) -> Statement,
+    ) {
+        for &Vote { block, signature, proposal_signature } in votes {
+            let statement = build_statement(block);
+            self.emit_statement(SignedStatement { node_id, statement, signature });
+            self.emit_proposal(block, proposal_signature, &[]);
+        }
+    }
+
+    fn extract_from_lock(&mut self, lock: &Lock) {
+        let statement = lock.get_statement();
+        lock.signatures.iter().for_each(|signed| self.emit_statement(signed.attach_to(statement)));
     }
 
     fn extract_from_report(&mut self, report: &Report) {

@@ -52,7 +52,7 @@ impl Replica {
         }
         self.availability.record_proposal(proposal, self.environment.now());
         if needs_votes {
-            self.repeater.repeat_vote(proposal, &self.config, &mut self.environment);
+            self.repeater.repeat_signatures(proposal, &self.config, &mut self.environment);
         }
     }
 
@@ -89,7 +89,7 @@ impl Replica {
         block: Arc<Block>,
         origins: Vec<NodeId>,
     ) {
-        let received_at = self.environment.now();
+        let (received_at, proposal_signature) = (self.environment.now(), block.proposal_signature);
         self.core.insert_pending_block(PendingBlock {
             id,
             block,
@@ -98,6 +98,7 @@ impl Replica {
             origins,
             logged: None,
         });
+        self.handle_pending_proposal(id, proposal_signature);
         self.count_votes(id);
     }
 
@@ -113,6 +114,7 @@ impl Replica {
         }
         let (id, block) = (full_block.id, full_block.block.clone());
         self.witness.observe_logged_block(received_at, &block, &self.config.committee);
+        self.handle_pending_proposal(id, block.proposal_signature);
         self.core.insert_pending_block(PendingBlock {
             id,
             block,
@@ -217,6 +219,7 @@ impl Replica {
                 self.pacemaker.record_leader_message(self.core.chain(), self.environment.now());
             }
         }
+        self.core.insert_certificate_lock(&certificate, self.environment.now());
         self.try_commit(certificate, is_logged);
     }
 

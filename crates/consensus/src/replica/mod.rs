@@ -7,6 +7,7 @@ mod catch_up;
 mod disaster;
 mod dispatch;
 mod early_messages;
+mod echoes;
 mod evidence;
 mod leading;
 mod rejoin;
@@ -130,8 +131,10 @@ impl Replica {
             &mut self.environment.outbox,
         );
         self.core.request_signatures(self.get_signing_permission(), &mut self.environment.outbox);
+        self.request_echoes();
         self.pacemaker.measure_writes(self.core.count_writes(), &mut self.environment);
         self.advance_proposer();
+        self.repeat_lock();
         match self.advance_catch_up() {
             true => self.defer_fetches(),
             false => self.request_missing_data(),

@@ -21,6 +21,11 @@ pub(super) fn is_far_ahead(timestamp_ms: u64, clock_ms: u64) -> bool {
     timestamp_ms > clock_ms.saturating_add(MAX_ERROR_MS)
 }
 
+/// B4: whether a header with `timestamp_ms` is not stale, whatever its block holds.
+pub(crate) fn is_near_clock(timestamp_ms: u64, clock_ms: u64) -> bool {
+    timestamp_ms.abs_diff(clock_ms) <= MAX_ERROR_MS
+}
+
 /// The anchor that `block` is the first to name: its `prepared` block, if that is of the same view.
 pub(super) fn find_named_anchor(block: &Block) -> Option<BlockKey> {
     matches!(block.justification, Some(Justification::Votes(_)))

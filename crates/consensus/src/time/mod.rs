@@ -11,4 +11,6 @@ pub(crate) use self::anchor_watch::AnchorWatch;
 pub(crate) use self::clock::ClusterClock;
 pub use self::clock::{ClockAnnouncement, ClockOffsets, MAX_CLOCK_OFFSET_MS};
 pub(crate) use self::closing::CloseCollector;
-pub(crate) use self::header_times::{AnchorTime, choose_header_time, judge_header_time};
+pub(crate) use self::header_times::{
+    AnchorTime, choose_header_time, is_near_clock, judge_header_time,
+};

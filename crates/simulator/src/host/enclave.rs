@@ -62,11 +62,12 @@ impl Enclave {
         let signer = self.signer.as_mut().expect("only a running enclave receives requests");
         let response = signer.handle_request(request);
         let counter = *signer.counter();
-        let is_covered = self.stored_counter.is_some_and(|stored| match request {
-            // E4: a proposal needs only its view on disk.
-            Request::Propose(header) => (stored.epoch, stored.view) >= (header.epoch, header.view),
-            _ => stored == counter,
-        });
+        let is_covered =
+            self.stored_counter.is_some_and(|stored| match request.find_proposal_view() {
+                // E4: a proposal or an echo needs only its view on disk.
+                Some(view) => (stored.epoch, stored.view) >= view,
+                None => stored == counter,
+            });
         if is_covered {
             return (response, None);
         }

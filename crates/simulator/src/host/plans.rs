@@ -59,7 +59,9 @@ impl Host {
 fn find_signed_epoch(request: &Request) -> Option<Epoch> {
     match request {
         Request::Propose(header) => Some(header.epoch),
-        Request::Vote { headers, .. } => headers.last().map(|header| header.epoch),
+        Request::Echo { headers, .. } | Request::Vote { headers, .. } => {
+            headers.last().map(|header| header.epoch)
+        }
         Request::Report { epoch, .. } | Request::StartView { epoch, .. } => Some(*epoch),
         _ => None,
     }

@@ -1,0 +1,56 @@
+//! Routes echoes and locks (S8).
+
+use std::sync::Arc;
+
+use nuvale_types::{BlockId, Lock, NodeId, Signature, VerifyError};
+
+use super::Replica;
+use crate::{Message, Vote, VoteRouting};
+
+impl Replica {
+    pub(super) fn request_echoes(&mut self) {
+        let clock_ms = self.environment.clock.get_undelayed_time_ms(self.environment.now());
+        self.core.queue_pending_echoes(clock_ms);
+        self.core.request_echoes(self.get_signing_permission(), &mut self.environment.outbox);
+    }
+
+    /// `proposal_signature` is verified.
+    pub(super) fn handle_pending_proposal(&mut self, id: BlockId, proposal_signature: Signature) {
+        let lock = self.core.insert_proposal_echo(id, proposal_signature, self.environment.now());
+        self.announce_locks(lock);
+    }
+
+    pub(super) fn send_echoes(&mut self, echoes: Vec<Vote>) {
+        // The only error is that a new epoch has taken this node's vote away.
+        let _ = self.handle_echoes(self.config.node_id, &echoes);
+        self.repeater.send_echoes(echoes, &self.config, &mut self.environment);
+    }
+
+    pub(super) fn handle_echoes(
+        &mut self,
+        sender: NodeId,
+        echoes: &[Vote],
+    ) -> Result<(), VerifyError> {
+        let locks = self.core.insert_echoes(sender, echoes, self.environment.now())?;
+        self.announce_locks(locks);
+        Ok(())
+    }
+
+    /// Sends the highest of the `locks` that this node has formed to the nodes that receive no echoes.
+    fn announce_locks(&mut self, locks: impl IntoIterator<Item = Arc<Lock>>) {
+        if let Some(lock) = locks.into_iter().last()
+            && self.config.settings.vote_routing != VoteRouting::All
+        {
+            self.environment.outbox.broadcast(Message::Lock(lock));
+        }
+    }
+
+    /// The leader repeats a lock whose block stays uncommitted, because a voter may have missed the echoes.
+    pub(super) fn repeat_lock(&mut self) {
+        if self.proposer.is_some() {
+            let lock = self.core.find_uncertified_lock();
+            let certified_height = self.core.chain().get_certified_height();
+            self.repeater.repeat_lock(lock, certified_height, &self.config, &mut self.environment);
+        }
+    }
+}
