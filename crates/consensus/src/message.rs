@@ -33,7 +33,6 @@ pub enum Message {
     },
     /// S8: the sender's signatures on the leader's proposals.
     Echoes(Vec<Vote>),
-    CommitVotes(Vec<Vote>),
     /// S8: a lock that the recipient may lack.
     Lock(Arc<Lock>),
     /// S2: the sender's votes.

@@ -114,12 +114,7 @@ impl Repeater {
 }
 
 /// `message` has echoes or votes, the last of which is for `block`.
-pub(crate) fn route_message(
-    block: BlockId,
-    message: Message,
-    config: &EpochConfig,
-    outbox: &mut Outbox,
-) {
+fn route_message(block: BlockId, message: Message, config: &EpochConfig, outbox: &mut Outbox) {
     let leader_id = config.committee.get_leader(block.view);
     match config.settings.vote_routing {
         VoteRouting::All => outbox.broadcast(message),

@@ -175,7 +175,6 @@ impl Forgery<'_> {
                     (node_id, node_id, node_id);
             }
             Message::FetchEvidence
-            | Message::CommitVotes(_)
             | Message::Poll { .. }
             | Message::RecoveryProof(_)
             | Message::EpochEnded

@@ -56,20 +56,8 @@ impl FormatVersion {
 
     /// S4, S8: whether `quorum` votes commit a header's own checkpoint. No version has this rule yet.
     pub fn commits_in_one_round(self) -> bool {
-        !get_prototype().is_empty()
+        false
     }
-}
-
-/// Unsound timing prototypes: `echo`, `echo-lock` or `vote-lock`.
-pub fn get_prototype() -> &'static str {
-    static NAME: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("NUVALE_COMMIT_PROTOTYPE").unwrap_or_default());
-    &NAME
-}
-
-/// Whether the prototype has commit votes besides the first votes.
-pub fn has_commit_votes() -> bool {
-    get_prototype().ends_with("-lock")
 }
 
 impl Header {

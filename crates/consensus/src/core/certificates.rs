@@ -43,9 +43,6 @@ impl Core {
             return None;
         }
         let header = self.chain.find_block(get_key(block))?.header;
-        if nuvale_types::has_commit_votes() && vote_count < committee.quorums().fast_quorum {
-            return None;
-        }
         let paths = [
             (committee.get_one_round_threshold(), header.height),
             (committee.quorums().quorum, header.prepared.height),

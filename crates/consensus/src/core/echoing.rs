@@ -66,7 +66,6 @@ impl Core {
     fn is_echoing(&self) -> bool {
         self.config.committee.has_echo_round()
             && self.config.is_voter
-            && nuvale_types::get_prototype() != "vote-lock"
             && !self.is_leader()
             && !self.view.echo_queue.has_ended
     }

@@ -4,7 +4,6 @@
 
 mod certificates;
 mod chain;
-mod commit_votes;
 mod echoing;
 mod leader_change;
 mod locks;
@@ -68,7 +67,6 @@ struct ViewState {
     /// Whether a block of this view is validated, which shows its view certificate.
     has_started: bool,
     change: LeaderChange,
-    commit_votes: commit_votes::CommitVotes,
     echo_queue: EchoQueue,
     vote_queue: VoteQueue,
 }
@@ -79,7 +77,6 @@ impl ViewState {
             number,
             has_started: false,
             change: LeaderChange::default(),
-            commit_votes: Default::default(),
             echo_queue: EchoQueue::default(),
             vote_queue: VoteQueue::new(config.epoch(), number, counter),
         }

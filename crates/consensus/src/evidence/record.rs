@@ -109,9 +109,7 @@ impl<F: FnMut(StatementRecord)> Extractor<'_, F> {
             }
             Message::Echoes(echoes) => self.extract_from_votes(sender, echoes, Statement::Proposal),
             Message::Lock(lock) => self.extract_from_lock(lock),
-            Message::Votes(votes) | Message::CommitVotes(votes) => {
-                self.extract_from_votes(sender, votes, Statement::Vote)
-            }
+            Message::Votes(votes) => self.extract_from_votes(sender, votes, Statement::Vote),
             Message::Report(report) => self.extract_from_report(report),
             Message::NewView { reports, .. } => {
                 reports.iter().for_each(|report| self.extract_from_report(report))

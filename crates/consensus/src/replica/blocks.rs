@@ -163,7 +163,7 @@ impl Replica {
                 self.pacemaker.record_block(&full_block);
             }
         }
-        if let Some(certificate) = certificate.filter(|_| !nuvale_types::has_commit_votes()) {
+        if let Some(certificate) = certificate {
             self.accept_certificate(certificate, true);
         }
         if let Some(certificate) = self.core.chain().highest_certificate().cloned() {
@@ -190,8 +190,6 @@ impl Replica {
     }
 
     fn count_votes(&mut self, block: BlockId) {
-        let lock = self.core.form_vote_lock(block, self.environment.now());
-        self.announce_locks(lock);
         if let Some(certificate) = self.core.form_certificate(block) {
             self.accept_certificate(certificate, false);
         }

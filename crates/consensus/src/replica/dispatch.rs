@@ -112,7 +112,6 @@ impl Replica {
         match message {
             Message::Proposal { block, origins } => self.handle_proposal(sender, block, origins)?,
             Message::Echoes(echoes) => self.handle_echoes(sender, &echoes)?,
-            Message::CommitVotes(votes) => self.handle_commit_votes(sender, &votes),
             Message::Lock(lock) => self.core.insert_lock(lock, self.environment.now())?,
             Message::Votes(votes) => self.handle_votes(sender, &votes)?,
             Message::Certificate(certificate) => self.handle_certificate(certificate)?,
@@ -252,12 +251,10 @@ impl Replica {
         match event {
             EnclaveEvent::Proposed(id, signature) => self.handle_signed_proposal(id, signature),
             EnclaveEvent::ProposalRefused => self.handle_refused_proposal(),
-            EnclaveEvent::CounterWritten => self.send_commit_votes(&[]),
             EnclaveEvent::Echoed(echoes) => self.send_echoes(echoes),
             EnclaveEvent::Voted { votes, ready_at } => {
                 self.pacemaker.record_vote(ready_at, self.environment.now());
                 self.repeater.send_votes(votes.clone(), &self.config, &mut self.environment);
-                self.send_commit_votes(&votes);
                 // The only error is that a new epoch has taken this node's vote away.
                 let _ = self.handle_votes(self.config.node_id, &votes);
             }

@@ -20,24 +20,6 @@ impl Replica {
         self.announce_locks(lock);
     }
 
-    pub(super) fn send_commit_votes(&mut self, votes: &[Vote]) {
-        let votes = self.core.take_commit_votes(votes);
-        if let Some(last) = votes.last() {
-            let (message, outbox) =
-                (Message::CommitVotes(votes.clone()), &mut self.environment.outbox);
-            crate::repeater::route_message(last.block, message, &self.config, outbox);
-            self.handle_commit_votes(self.config.node_id, &votes);
-        }
-    }
-
-    pub(super) fn handle_commit_votes(&mut self, sender: NodeId, votes: &[Vote]) {
-        for vote in votes {
-            if let Some(certificate) = self.core.insert_commit_vote(sender, *vote) {
-                self.accept_certificate(certificate, false);
-            }
-        }
-    }
-
     pub(super) fn send_echoes(&mut self, echoes: Vec<Vote>) {
         // The only error is that a new epoch has taken this node's vote away.
         let _ = self.handle_echoes(self.config.node_id, &echoes);
@@ -55,7 +37,7 @@ impl Replica {
     }
 
     /// Sends the highest of the `locks` that this node has formed to the nodes that receive no echoes.
-    pub(super) fn announce_locks(&mut self, locks: impl IntoIterator<Item = Arc<Lock>>) {
+    fn announce_locks(&mut self, locks: impl IntoIterator<Item = Arc<Lock>>) {
         if let Some(lock) = locks.into_iter().last()
             && self.config.settings.vote_routing != VoteRouting::All
         {
