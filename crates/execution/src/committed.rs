@@ -11,7 +11,7 @@ use nuvale_types::{
     StreamKey, VerifiedCertificate, VerifyError,
 };
 
-use crate::{CloseState, ExecutedBlock, Execution};
+use crate::{CloseState, ExecutedBlock, Execution, StreamMap};
 
 /// Blocks that one certificate newly commits, lowest first. `blocks` is empty only for the first
 /// certificate of an epoch, if that commits the genesis block.
@@ -37,31 +37,25 @@ impl Commit {
     }
 }
 
-/// The head of every stream. Its size is bounded by `max_streams_per_member`.
+/// The head of every stream. Its size is bounded by `max_streams_per_member`, and a clone copies no idle stream.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StreamTable {
-    heads: HashMap<StreamKey, StreamHead>,
+    heads: StreamMap<StreamHead>,
     stream_counts: HashMap<MemberId, usize>,
 }
 
 impl StreamTable {
     pub fn get_head(&self, stream: StreamKey) -> StreamHead {
-        self.heads.get(&stream).copied().unwrap_or(StreamHead::EMPTY)
+        self.heads.get(stream).copied().unwrap_or(StreamHead::EMPTY)
     }
 
     pub fn get_stream_count(&self, member_id: MemberId) -> usize {
         self.stream_counts.get(&member_id).copied().unwrap_or(0)
     }
 
-    /// In no particular order.
+    /// In ascending order.
     pub fn iter_heads(&self) -> impl Iterator<Item = (StreamKey, StreamHead)> + '_ {
-        self.heads.iter().map(|(stream, head)| (*stream, *head))
-    }
-
-    pub(crate) fn list_sorted_heads(&self) -> Vec<(StreamKey, StreamHead)> {
-        let mut heads: Vec<_> = self.iter_heads().collect();
-        heads.sort_unstable_by_key(|(stream, _)| *stream);
-        heads
+        self.heads.iter().map(|(stream, head)| (stream, *head))
     }
 
     pub fn apply_block(&mut self, block: &ExecutedBlock) {
@@ -71,9 +65,35 @@ impl StreamTable {
     }
 
     pub(crate) fn set_head(&mut self, stream: StreamKey, head: StreamHead) {
-        if self.heads.insert(stream, head).is_none() {
+        if self.heads.insert(stream, head) {
             *self.stream_counts.entry(stream.member_id).or_default() += 1;
         }
+    }
+}
+
+impl FromIterator<(StreamKey, StreamHead)> for StreamTable {
+    fn from_iter<I: IntoIterator<Item = (StreamKey, StreamHead)>>(heads: I) -> Self {
+        let mut table = Self { heads: heads.into_iter().collect(), ..Self::default() };
+        for (stream, _) in table.heads.iter() {
+            *table.stream_counts.entry(stream.member_id).or_default() += 1;
+        }
+        table
+    }
+}
+
+/// Like a vector of the heads in ascending order.
+impl BorshSerialize for StreamTable {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        (self.heads.count_streams() as u32).serialize(writer)?;
+        self.heads.iter().try_for_each(|entry| entry.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for StreamTable {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        (0..u32::deserialize_reader(reader)?)
+            .map(|_| BorshDeserialize::deserialize_reader(reader))
+            .collect()
     }
 }
 
@@ -94,7 +114,7 @@ struct EncodedState {
     epoch_proofs: Vec<Arc<EpochProof>>,
     certificate: Option<Arc<Certificate>>,
     frontier: Frontier,
-    heads: Vec<(StreamKey, StreamHead)>,
+    heads: StreamTable,
 }
 
 impl CommittedState {
@@ -121,6 +141,7 @@ impl CommittedState {
     ) -> Result<Self, VerifyError> {
         let genesis = Committee::clone(epochs.get_committee(Epoch(0))?);
         let proofs = epochs.proofs().iter().take(epoch.0 as usize).cloned().collect();
+        let heads = heads.into_iter().collect();
         let state = EncodedState { epoch_proofs: Vec::new(), certificate: None, frontier, heads };
         let state = Self::decode_with_tip(genesis, proofs, &encode(&state), Some(tip))?;
         Ok(Self { close_state, ..state })
@@ -156,6 +177,12 @@ impl CommittedState {
 
     pub fn streams(&self) -> &StreamTable {
         &self.streams
+    }
+
+    /// For a reader that stores the stream heads separately.
+    #[must_use]
+    pub fn with_streams(self, streams: StreamTable) -> Self {
+        Self { streams, ..self }
     }
 
     pub fn close_state(&self) -> CloseState {
@@ -222,9 +249,12 @@ impl CommittedState {
         heads: HashMap<StreamKey, StreamHead>,
         streams: impl Iterator<Item = StreamKey>,
     ) -> Self {
-        let mut table = StreamTable { heads, ..StreamTable::default() };
+        let mut table = StreamTable::default();
+        heads.into_iter().for_each(|(stream, head)| _ = table.heads.insert(stream, head));
         for stream @ StreamKey { member_id, .. } in streams {
-            table.heads.extend(self.streams.heads.get_key_value(&stream));
+            if let Some(head) = self.streams.heads.get(stream) {
+                table.heads.insert(stream, *head);
+            }
             table.stream_counts.extend(self.streams.stream_counts.get_key_value(&member_id));
         }
         Self {
@@ -240,7 +270,7 @@ impl CommittedState {
     /// Becomes `part`, and keeps the streams that it lacks.
     pub(crate) fn merge_part(&mut self, part: Self) {
         let mut streams = std::mem::take(&mut self.streams);
-        streams.heads.extend(&part.streams.heads);
+        part.streams.iter_heads().for_each(|(stream, head)| _ = streams.heads.insert(stream, head));
         streams.stream_counts.extend(&part.streams.stream_counts);
         *self = Self { streams, ..part };
     }
@@ -258,7 +288,7 @@ impl CommittedState {
                 .as_ref()
                 .map(|certificate| certificate.as_shared().clone()),
             frontier: self.frontier.clone(),
-            heads: self.streams.list_sorted_heads(),
+            heads: self.streams.clone(),
         });
         bytes.extend(self.close_state.encode_suffix());
         bytes
@@ -294,10 +324,7 @@ impl CommittedState {
         if encoded.frontier.compute_checkpoint() != state.tip.checkpoint {
             return Err(VerifyError::InvalidProof("the frontier does not match the certificate"));
         }
-        state.frontier = encoded.frontier;
-        for (stream, head) in encoded.heads {
-            state.streams.set_head(stream, head);
-        }
+        (state.frontier, state.streams) = (encoded.frontier, encoded.heads);
         Ok(state)
     }
 }

@@ -31,7 +31,7 @@ impl SnapshotId {
         streams: &StreamTable,
         close_state: CloseState,
     ) -> Self {
-        let mut bytes = Domain::Snapshot.encode(&(tip, streams.list_sorted_heads()));
+        let mut bytes = Domain::Snapshot.encode(&(tip, streams));
         bytes.extend(close_state.encode_suffix());
         let digest = Digest::hash_parts(&[&bytes]);
         Self { epoch, height: tip.height, size: tip.checkpoint.size, digest }

@@ -14,6 +14,7 @@ mod history_report;
 mod join_snapshot;
 mod loss;
 mod replay;
+mod stream_map;
 mod validate;
 
 pub use attachment::Attachment;
@@ -28,6 +29,7 @@ pub use loss::{
     merge_ranges,
 };
 pub use replay::{Forecast, LogRecord, LoggedVotes, RECENT_BLOCK_COUNT, Recovered, Replay};
+pub use stream_map::StreamMap;
 pub use validate::{
     Ancestry, check_batch_vote_rules, check_justification_kind, check_vote_rules, validate_block,
     validate_executed_block, verify_block_signatures,

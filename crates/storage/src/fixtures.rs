@@ -110,7 +110,7 @@ impl AgedLedger {
             index,
             state,
         };
-        SnapshotWriter::new(&files, log_id).write_snapshot(&snapshot).unwrap();
+        SnapshotWriter::new(log_id, Default::default()).write_snapshot(&files, &snapshot).unwrap();
         let last_heights = (0..self.month_count).map(|_| 1).chain([self.state.tip().height.0]);
         let runs = (0u64..).zip(last_heights).map(|(epoch, last)| (epoch, 1..last + 1, [0u64; 2]));
         let times =

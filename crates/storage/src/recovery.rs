@@ -14,7 +14,7 @@ use crate::log::{Catalog, RecordedEnd, SegmentDirectory, read_end_file, write_en
 use crate::log_gap::LogGap;
 use crate::replay_progress::ReplayShare;
 use crate::replayer::Replayer;
-use crate::snapshot::{Snapshot, SnapshotBounds, SnapshotWriter};
+use crate::snapshot::{Snapshot, SnapshotBounds, SnapshotWriter, StreamBase};
 use crate::space::ignore_full_disk;
 use crate::{
     Damage, DiskSpace, LogItem, LogOffset, LogScanner, RawRecord, StorageError, StorageOptions,
@@ -37,6 +37,7 @@ pub(crate) struct Recovery {
     pub replay_cost: u64,
     /// Of the snapshot at which the next start would replay.
     pub snapshot_bounds: SnapshotBounds,
+    pub snapshot_writer: SnapshotWriter,
     /// The archived segments whose reads are corrected in memory.
     pub corrected_indexes: Vec<u32>,
 }
@@ -47,6 +48,7 @@ struct CompleteReplay {
     damage: Vec<Damage>,
     log_end: LogOffset,
     snapshot_bounds: SnapshotBounds,
+    snapshot_writer: SnapshotWriter,
     /// The records of the last write. Each earlier write had succeeded before it started.
     last_write: Vec<RawRecord>,
 }
@@ -70,9 +72,16 @@ pub(crate) fn recover(
     let index_files = IndexFiles::open(segments)?;
     let (mut has_lost_records, mut end) = (false, ReplayEnd::default());
     let mut corrected_indexes = Vec::new();
-    let CompleteReplay { replayer, mut damage, log_end, snapshot_bounds, last_write } = loop {
+    let CompleteReplay {
+        replayer,
+        mut damage,
+        log_end,
+        snapshot_bounds,
+        snapshot_writer,
+        last_write,
+    } = loop {
         let mut snapshot = load_snapshot(&index_files, segments, initial_state)?;
-        if let Some(loaded) = &snapshot
+        if let Some((loaded, _)) = &snapshot
             && !loaded.matches_log(segments)?
         {
             record_loss(
@@ -82,8 +91,11 @@ pub(crate) fn recover(
             )?;
             (snapshot, has_lost_records) = (None, true);
         }
-        let snapshot = snapshot.map_or_else(|| clear_index(&index_files, initial_state), Ok)?;
-        let total_bytes = segments.estimate_bytes_from(snapshot.replay_offset)?;
+        let snapshot = snapshot.map_or_else(
+            || clear_index(&index_files, initial_state).map(|it| (it, StreamBase::default())),
+            Ok,
+        )?;
+        let total_bytes = segments.estimate_bytes_from(snapshot.0.replay_offset)?;
         let (mut share, tip) =
             (options.replay_progress.start_replay(total_bytes), initial_state.tip());
         let result =
@@ -156,6 +168,7 @@ pub(crate) fn recover(
         index_files,
         replay_cost,
         snapshot_bounds,
+        snapshot_writer,
         corrected_indexes,
     })
 }
@@ -212,14 +225,14 @@ fn load_snapshot(
     files: &IndexFiles,
     segments: &SegmentDirectory,
     initial_state: &CommittedState,
-) -> Result<Option<Snapshot>, StorageError> {
+) -> Result<Option<(Snapshot, StreamBase)>, StorageError> {
     let genesis = initial_state.epochs().get_committee(Epoch(0)).expect("epoch 0 is known");
-    if let Some(mut snapshot) = Snapshot::read(files, segments.log_id, genesis)? {
+    if let Some((mut snapshot, base)) = Snapshot::read(files, segments.log_id, genesis)? {
         if snapshot.index.add_entry_ends(snapshot.state.frontier().size()) {
             files.clear_entry_ends(&snapshot.index)?;
         }
         if files.truncate_to(&snapshot.index)? {
-            return Ok(Some(snapshot));
+            return Ok(Some((snapshot, base)));
         }
         // The snapshot may be the only sign that the log has lost its end.
         let recorded = read_end_file(&segments.tiers)?;
@@ -235,7 +248,7 @@ fn load_snapshot(
         && files.truncate_to(&snapshot.index)?
     {
         tracing::info!(offset = %snapshot.replay_offset, "replaying from an archived snapshot");
-        return Ok(Some(snapshot));
+        return Ok(Some((snapshot, StreamBase::default())));
     }
     Ok(None)
 }
@@ -250,7 +263,7 @@ fn clear_index(files: &IndexFiles, state: &CommittedState) -> Result<Snapshot, S
 /// Returns `None` after removing what made the replay fail: a segment, the end of the log, or the
 /// snapshot. It may set `end.gap` instead.
 fn replay_log(
-    snapshot: Snapshot,
+    (snapshot, base): (Snapshot, StreamBase),
     initial_tip: BlockRef,
     segments: &SegmentDirectory,
     files: &IndexFiles,
@@ -259,7 +272,7 @@ fn replay_log(
     end: &mut ReplayEnd,
 ) -> Result<Option<CompleteReplay>, StorageError> {
     let (expected_end, mut snapshot_bounds) = (snapshot.log_end, snapshot.get_bounds());
-    let mut snapshot_writer = SnapshotWriter::new(files, segments.log_id);
+    let mut snapshot_writer = SnapshotWriter::new(segments.log_id, base);
     let mut scanner = LogScanner::new(segments.clone(), snapshot.replay_offset);
     if let Some(gap) = &end.gap {
         scanner = scanner.stop_at(gap.replay_end);
@@ -292,7 +305,7 @@ fn replay_log(
                     // A failed sync may have dropped pages from the cache, so it fails this replay.
                     files.sync()?;
                     write_index(&mut || {
-                        snapshot_bounds = replayer.write_snapshot(&mut snapshot_writer)?;
+                        snapshot_bounds = replayer.write_snapshot(files, &mut snapshot_writer)?;
                         Ok(())
                     })?;
                 }
@@ -367,7 +380,14 @@ fn replay_log(
         Snapshot::remove(files)?;
         return Ok(None);
     }
-    Ok(Some(CompleteReplay { replayer, damage, log_end, snapshot_bounds, last_write }))
+    Ok(Some(CompleteReplay {
+        replayer,
+        damage,
+        log_end,
+        snapshot_bounds,
+        snapshot_writer,
+        last_write,
+    }))
 }
 
 /// J7: the start of the first damage after all records that lead to a commit or extend the committed chain.

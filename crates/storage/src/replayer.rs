@@ -3,7 +3,7 @@ use std::sync::Arc;
 use nuvale_execution::{FullBlock, LogRecord, Replay};
 use nuvale_types::{BlockRef, VerifyError};
 
-use crate::index::{Index, PageRun};
+use crate::index::{Index, IndexFiles, PageRun};
 use crate::log::Catalog;
 use crate::snapshot::{Snapshot, SnapshotBounds, SnapshotWriter, estimate_replay_cost};
 use crate::{RawRecord, RecordKind, StorageError, StoredBlock};
@@ -64,11 +64,12 @@ impl Replayer {
     /// The records so far and their index pages must be durable.
     pub fn write_snapshot(
         &mut self,
+        files: &IndexFiles,
         writer: &mut SnapshotWriter,
     ) -> Result<SnapshotBounds, StorageError> {
         let state = self.replay.state().clone();
         let snapshot = Snapshot::new(self.index.capture_state(), &self.catalog, state);
-        writer.write_snapshot(&snapshot)?;
+        writer.write_snapshot(files, &snapshot)?;
         self.replay_cost = 0;
         Ok(snapshot.get_bounds())
     }

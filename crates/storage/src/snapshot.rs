@@ -1,19 +1,25 @@
 //! The snapshot, from which a restart replays only the end of the log.
 
+mod stream_base;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
-use nuvale_execution::{Commit, CommittedState, LoggedVotes};
-use nuvale_types::{Committee, EpochProof, Height};
+use borsh::{BorshDeserialize, BorshSerialize};
+use nuvale_execution::{Commit, CommittedState, LoggedVotes, StreamTable};
+use nuvale_types::{Committee, EpochProof, Height, StreamKey};
 
+use self::stream_base::BaseId;
+pub(crate) use self::stream_base::StreamBase;
 use crate::envelope::FileKind;
 use crate::file_id::FileId;
-use crate::index::{IndexFiles, IndexState, TableId};
+use crate::index::{IndexFiles, IndexState, IndexedStream, StreamChain, TableId};
 use crate::log::{Catalog, LogId, SegmentDirectory};
 use crate::{Extent, LogOffset, RawRecord, RecordKind, StorageError, StoredBlock, file};
 
 const SNAPSHOT_FILE_KIND: FileKind = FileKind::new(b"NUVALSN2", 1);
+/// The same, followed by the ID of a [`StreamBase`], which has the streams that it omits. Only local.
+const PARTIAL_SNAPSHOT_FILE_KIND: FileKind = FileKind::new(b"NUVALSN3", 1);
 /// Of versions up to 0.2.0. They archived a snapshot before the segments that it describes, so after
 /// a restore it may describe a lost log. Only a local one is used.
 const EARLIER_SNAPSHOT_FILE_KIND: FileKind = FileKind::new(b"NUVALSNP", 1);
@@ -36,18 +42,20 @@ pub(crate) fn estimate_replay_cost(commit: &Commit) -> u64 {
     costs.sum::<usize>() as u64
 }
 
-/// `State` is a [`CommittedState`] or its encoding.
-#[derive(BorshDeserialize)]
-pub(crate) struct Snapshot<State = CommittedState> {
+/// `State` is a [`CommittedState`] or its encoding, and `Index` likewise.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Snapshot<State = CommittedState, Index = IndexState> {
     /// At or before the first record that `Replay::new` needs for `state`.
     pub replay_offset: LogOffset,
     /// The end of the log when the snapshot was captured, or at least of the records that it describes.
     /// It was durable before this was written.
     pub log_end: LogOffset,
     pub last_votes: LoggedVotes,
-    pub index: IndexState,
+    pub index: Index,
     pub state: State,
 }
+
+type EncodedSnapshot = Snapshot<Vec<u8>, IndexState<Vec<(StreamKey, StreamChain)>>>;
 
 impl Snapshot {
     /// `index` and `catalog` must have the commits of `state`.
@@ -79,24 +87,30 @@ impl Snapshot {
         }
     }
 
-    /// Returns `None` if the snapshot is missing, damaged or of another log.
+    /// Returns `None` if the snapshot or its base is missing, damaged or of another log.
     pub fn read(
         files: &IndexFiles,
         log_id: LogId,
         genesis: &Committee,
-    ) -> Result<Option<Self>, StorageError> {
+    ) -> Result<Option<(Self, StreamBase)>, StorageError> {
         let path = get_path(files);
         let bytes = read_optional_file(&path)?;
         let decoded = match Snapshot::decode(SNAPSHOT_FILE_KIND, &bytes, &path, log_id)? {
             None => Snapshot::decode(EARLIER_SNAPSHOT_FILE_KIND, &bytes, &path, log_id)?,
             decoded => decoded,
         };
-        let Some(snapshot) = decoded else { return Ok(None) };
+        let partial =
+            PARTIAL_SNAPSHOT_FILE_KIND.decode::<(LogId, EncodedSnapshot, BaseId)>(&bytes, &path)?;
+        let decoded = match partial.filter(|(actual_id, ..)| *actual_id == log_id) {
+            Some((_, snapshot, base_id)) => Some(snapshot).zip(StreamBase::read(files, base_id)?),
+            None => decoded.zip(Some(StreamBase::default())),
+        };
+        let Some((snapshot, base)) = decoded else { return Ok(None) };
         let path = files.directory.join(EPOCHS_FILE_NAME);
         let mut proofs: Vec<_> =
             EPOCHS_FILE_KIND.decode(&read_optional_file(&path)?, &path)?.unwrap_or_default();
         proofs.truncate(snapshot.index.get_epoch().0 as usize);
-        Ok(snapshot.decode_state(genesis, proofs))
+        Ok(snapshot.decode_state(genesis, proofs, &base).zip(Some(base)))
     }
 
     /// The newest usable snapshot in the archive that `is_early_enough`, a monotonic predicate.
@@ -125,8 +139,9 @@ impl Snapshot {
             let mut found = None;
             for index in (middle..indexes.end).filter(|it| files.contains(FileId::Snapshot(*it))) {
                 let snapshot = read_snapshot(FileId::Snapshot(index))?;
-                found =
-                    snapshot.and_then(|it| it.decode_state(genesis, Vec::new())).zip(Some(index));
+                found = snapshot
+                    .and_then(|it| it.decode_state(genesis, Vec::new(), &StreamBase::default()))
+                    .zip(Some(index));
                 if found.is_some() {
                     break;
                 }
@@ -177,12 +192,22 @@ impl Snapshot {
 
     /// With the epoch proofs, for the archive.
     pub fn encode(&self, log_id: LogId) -> Vec<u8> {
-        self.encode_with_state(log_id, &self.state.encode())
+        let encoded = self.encode_changes(&StreamBase::default(), self.state.epochs().proofs());
+        SNAPSHOT_FILE_KIND.encode(&(log_id, encoded))
     }
 
-    fn encode_with_state(&self, log_id: LogId, state: &[u8]) -> Vec<u8> {
-        let Self { replay_offset, log_end, last_votes, index, state: _ } = self;
-        SNAPSHOT_FILE_KIND.encode(&(log_id, replay_offset, log_end, last_votes, index, state))
+    /// Has only `proofs`, and the streams that differ from `base`.
+    fn encode_changes(&self, base: &StreamBase, proofs: &[Arc<EpochProof>]) -> EncodedSnapshot {
+        let changes = Vec::from_iter(self.index.streams.iter_changes(&base.streams));
+        let heads = changes.iter().map(|(key, stream)| (*key, stream.head)).collect();
+        let chains = changes.iter().map(|(key, stream)| (*key, stream.chain.clone())).collect();
+        Snapshot {
+            replay_offset: self.replay_offset,
+            log_end: self.log_end,
+            last_votes: self.last_votes.clone(),
+            index: self.index.with_streams(chains),
+            state: self.state.clone().with_streams(heads).encode_with_proofs(proofs),
+        }
     }
 
     pub fn get_bounds(&self) -> SnapshotBounds {
@@ -198,7 +223,7 @@ impl Snapshot {
     }
 }
 
-impl Snapshot<Vec<u8>> {
+impl EncodedSnapshot {
     fn decode(
         kind: FileKind,
         bytes: &[u8],
@@ -209,45 +234,64 @@ impl Snapshot<Vec<u8>> {
         Ok(decoded.filter(|(actual, _)| *actual == log_id).unzip().1)
     }
 
-    fn decode_state(self, genesis: &Committee, proofs: Vec<Arc<EpochProof>>) -> Option<Snapshot> {
-        let Self { replay_offset, log_end, last_votes, index, state } = self;
+    fn decode_state(
+        self,
+        genesis: &Committee,
+        proofs: Vec<Arc<EpochProof>>,
+        base: &StreamBase,
+    ) -> Option<Snapshot> {
+        let Self { replay_offset, log_end, last_votes, mut index, state } = self;
         let state = CommittedState::decode_with_tip(genesis.clone(), proofs, &state, None).ok()?;
-        (state.committee().epoch() == index.get_epoch()).then_some(Snapshot {
-            replay_offset,
-            log_end,
-            last_votes,
-            index,
-            state,
-        })
+        let changes = std::mem::take(&mut index.streams).into_iter().map(|(key, chain)| {
+            (key, IndexedStream { head: state.streams().get_head(key), chain })
+        });
+        let mut streams = base.streams.clone();
+        match base.id {
+            None => streams = changes.collect(),
+            Some(_) => changes.for_each(|(key, stream)| _ = streams.insert(key, stream)),
+        }
+        let heads = StreamTable::from_iter(streams.iter().map(|(key, stream)| (key, stream.head)));
+        let (index, state) = (index.with_streams(streams), state.with_streams(heads));
+        let is_consistent = state.committee().epoch() == index.get_epoch();
+        is_consistent.then_some(Snapshot { replay_offset, log_end, last_votes, index, state })
     }
 }
 
-/// Writes the local snapshot. The epoch proofs grow with the ledger's age and rarely change, so they
-/// have a file of their own.
-pub(crate) struct SnapshotWriter<'files> {
-    files: &'files IndexFiles,
+/// Writes the local snapshot. The epoch proofs and the idle streams grow with the ledger's age and rarely change,
+/// so they have files of their own.
+pub(crate) struct SnapshotWriter {
     log_id: LogId,
+    /// Of the stored snapshot.
+    base: StreamBase,
     written_proof_count: usize,
 }
 
-impl<'files> SnapshotWriter<'files> {
-    pub fn new(files: &'files IndexFiles, log_id: LogId) -> Self {
-        Self { files, log_id, written_proof_count: 0 }
+impl SnapshotWriter {
+    pub fn new(log_id: LogId, base: StreamBase) -> Self {
+        Self { log_id, base, written_proof_count: 0 }
     }
 
     /// The log and the table files must be durable as far as `snapshot` refers to them.
-    pub fn write_snapshot(&mut self, snapshot: &Snapshot) -> Result<(), StorageError> {
+    pub fn write_snapshot(
+        &mut self,
+        files: &IndexFiles,
+        snapshot: &Snapshot,
+    ) -> Result<(), StorageError> {
         let proofs = snapshot.state.epochs().proofs();
         if proofs.len() != self.written_proof_count {
-            let path = self.files.directory.join(EPOCHS_FILE_NAME);
+            let path = files.directory.join(EPOCHS_FILE_NAME);
             file::write_atomically(&path, &EPOCHS_FILE_KIND.encode(&proofs))?;
             self.written_proof_count = proofs.len();
         }
-        let state = snapshot.state.encode_with_proofs(&[]);
-        file::write_atomically(
-            &get_path(self.files),
-            &snapshot.encode_with_state(self.log_id, &state),
-        )
+        let base = self.base.prepare_next(files, &snapshot.index.streams)?;
+        let encoded = snapshot.encode_changes(&base, &[]);
+        let bytes = match base.id {
+            Some(id) => PARTIAL_SNAPSHOT_FILE_KIND.encode(&(self.log_id, encoded, id)),
+            None => SNAPSHOT_FILE_KIND.encode(&(self.log_id, encoded)),
+        };
+        file::write_atomically(&get_path(files), &bytes)?;
+        self.base = base;
+        Ok(())
     }
 }
 

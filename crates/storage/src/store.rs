@@ -134,7 +134,7 @@ impl ReplayedStore {
             ledger_writer: LedgerWriter::start(
                 ledger.clone(),
                 state,
-                recovery.replay_cost,
+                (recovery.snapshot_writer, recovery.replay_cost),
                 archive_writer,
                 role,
                 &options,

@@ -6,25 +6,22 @@ mod rows;
 mod table;
 mod unsplit;
 
-use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::slice::Iter;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_execution::{CloseState, Commit, CommittedState, ExecutedBlock};
+use nuvale_execution::{CloseState, Commit, CommittedState, ExecutedBlock, StreamMap};
 use nuvale_types::merkle::{Frontier, hash_children};
 use nuvale_types::{
-    BlockRef, Digest, Epoch, EpochChain, Height, StreamHead, StreamKey, Submission,
-    VerifiedCertificate,
+    BlockRef, Digest, Epoch, EpochChain, Height, StreamHead, Submission, VerifiedCertificate,
 };
 
 pub(crate) use files::IndexFiles;
 use recent_tree::RecentTree;
-use rows::StreamChain;
 pub(crate) use rows::{
-    BlockRow, Count, EntryEnd, LEVEL_STRIDE, MIN_INDEXED_SUBMISSION_BYTES, POSITION_STRIDE,
-    SubmissionRow, TableId,
+    BlockRow, Count, EntryEnd, IndexedStream, LEVEL_STRIDE, MIN_INDEXED_SUBMISSION_BYTES,
+    POSITION_STRIDE, StreamChain, SubmissionRow, TableId,
 };
 pub(crate) use table::PageRun;
 use table::{Table, TableState};
@@ -38,11 +35,22 @@ const FLUSH_PAGE_COUNT: u64 = 128;
 
 /// What a snapshot holds of the index.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct IndexState {
+pub(crate) struct IndexState<Streams = StreamMap<IndexedStream>> {
     tables: Vec<TableState>,
-    streams: HashMap<StreamKey, Arc<StreamChain>>,
+    pub streams: Streams,
     first_block_rows: Vec<u64>,
     pub committed_end: LogOffset,
+}
+
+impl<Streams> IndexState<Streams> {
+    pub fn with_streams<Other>(&self, streams: Other) -> IndexState<Other> {
+        let (tables, first_block_rows) = (self.tables.clone(), self.first_block_rows.clone());
+        IndexState { tables, streams, first_block_rows, committed_end: self.committed_end }
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        Epoch(self.first_block_rows.len() as u64 - 1)
+    }
 }
 
 impl IndexState {
@@ -50,7 +58,11 @@ impl IndexState {
     pub fn new(state: &CommittedState) -> Self {
         Self {
             tables: TableId::iter_all().map(|_| TableState::default()).collect(),
-            streams: state.streams().iter_heads().map(|(key, _)| (key, Arc::default())).collect(),
+            streams: state
+                .streams()
+                .iter_heads()
+                .map(|(key, head)| (key, IndexedStream::from_head(head)))
+                .collect(),
             first_block_rows: vec![0; state.committee().epoch().0 as usize + 1],
             committed_end: LogOffset::START,
         }
@@ -70,10 +82,6 @@ impl IndexState {
         Self { tables, first_block_rows, committed_end, ..Self::new(state) }
     }
 
-    pub fn get_epoch(&self) -> Epoch {
-        Epoch(self.first_block_rows.len() as u64 - 1)
-    }
-
     pub fn get_page_count(&self, id: TableId) -> u64 {
         self.tables[id.get_index()].full_page_count
     }
@@ -91,10 +99,7 @@ impl IndexState {
 /// The part of the index that is in memory. It performs no I/O.
 pub(crate) struct Index {
     tables: Vec<Table>,
-    /// Shared with a snapshot until the stream changes, so that capturing one copies little.
-    pub streams: HashMap<StreamKey, Arc<StreamChain>>,
-    pub sorted_streams: BTreeSet<StreamKey>,
-    pub stream_heads: HashMap<StreamKey, StreamHead>,
+    pub streams: StreamMap<IndexedStream>,
     /// The row of the block at height 1 of each epoch.
     pub first_block_rows: Vec<u64>,
     /// The end of the last committed block in the log.
@@ -114,9 +119,7 @@ impl Index {
                 .zip(tables)
                 .map(|(id, table)| Table::new(id, table, id.get_first_row(initial_tip)))
                 .collect(),
-            sorted_streams: streams.keys().copied().collect(),
             streams,
-            stream_heads: state.streams().iter_heads().collect(),
             first_block_rows,
             committed_end,
             frontier: state.frontier().clone(),
@@ -221,12 +224,12 @@ impl Index {
         parent_hashes: &mut Iter<Digest>,
     ) {
         let row = Count(self.get_table(TableId::Submissions).get_row_count());
-        let chain = self.streams.entry(submission.stream()).or_insert_with_key(|stream| {
-            self.sorted_streams.insert(*stream);
-            Arc::default()
-        });
-        let (previous_row, jump_row) = Arc::make_mut(chain).push(row);
-        self.stream_heads.insert(submission.stream(), submission.get_next_head());
+        let create_stream = || IndexedStream::from_head(StreamHead::EMPTY);
+        let (previous_row, jump_row) =
+            self.streams.update_or_create(submission.stream(), create_stream, |stream| {
+                stream.head = submission.get_next_head();
+                stream.chain.push(row)
+            });
         let first_position = Count(self.size());
         self.push_leaves(submission.leaf_hashes(), parent_hashes);
         EntryEnd::iter_rows(submission)

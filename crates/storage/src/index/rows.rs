@@ -3,7 +3,8 @@
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_types::{BlockRef, Digest, Header, MemberId, Submission};
+use nuvale_types::{BlockRef, Digest, Header, MemberId, StreamHead, Submission};
+use smallvec::SmallVec;
 
 use crate::Extent;
 
@@ -175,10 +176,37 @@ impl EntryEnd {
 /// The rows that a stream's next submission may point to: its last row, that row's jump target,
 /// and so on. Jump lengths follow the skew-binary number system, so this list and a search for any
 /// earlier submission both have logarithmic length.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct StreamChain {
     /// Each row, oldest first, with the number of submissions that its jump pointer passes.
-    jumps: Vec<(Count, Count)>,
+    jumps: SmallVec<[(Count, Count); 1]>,
+}
+
+impl BorshSerialize for StreamChain {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.jumps[..].serialize(writer)
+    }
+}
+
+impl BorshDeserialize for StreamChain {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let jumps = (0..u32::deserialize_reader(reader)?)
+            .map(|_| BorshDeserialize::deserialize_reader(reader));
+        Ok(Self { jumps: jumps.collect::<io::Result<_>>()? })
+    }
+}
+
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct IndexedStream {
+    pub head: StreamHead,
+    /// Empty if the stream has no submission in this part of the log.
+    pub chain: StreamChain,
+}
+
+impl IndexedStream {
+    pub fn from_head(head: StreamHead) -> Self {
+        Self { head, chain: StreamChain::default() }
+    }
 }
 
 impl StreamChain {

@@ -111,13 +111,12 @@ impl LedgerReader<'_> {
 
     /// The heads after the first `size` leaves, where a block of this store starts.
     fn list_stream_heads_at(self, size: u64) -> Result<Vec<(StreamKey, StreamHead)>, StorageError> {
-        let index = self.ledger.index.read();
-        let (chains, last_heads) = (index.streams.clone(), index.stream_heads.clone());
-        drop(index);
+        let streams = self.ledger.index.read().streams.clone();
         let (initial_state, mut heads) = (self.ledger.get_initial_state(), Vec::new());
-        for (stream, mut head) in last_heads {
+        for (stream, indexed) in streams.iter() {
+            let mut head = indexed.head;
             let initial_head = initial_state.streams().get_head(stream);
-            if let Some(last_row) = chains.get(&stream).and_then(|chain| chain.get_last_row()) {
+            if let Some(last_row) = indexed.chain.get_last_row() {
                 // The earlier rows may be lost with the blocks, and the next submission in a later loss.
                 head = (self.without_archive().read_indexed_head(last_row, initial_head, size))
                     .or_else(|_| self.read_logged_head(last_row, head, size))

@@ -64,7 +64,7 @@ impl ByteBudget {
 
 impl Ledger {
     pub fn get_stream_head(&self, stream: StreamKey) -> StreamHead {
-        self.index.read().stream_heads.get(&stream).copied().unwrap_or(StreamHead::EMPTY)
+        self.index.read().streams.get(stream).map_or(StreamHead::EMPTY, |it| it.head)
     }
 
     /// The member's streams that have an entry, in ascending order.
@@ -73,9 +73,9 @@ impl Ledger {
             [0, u32::MAX].map(|id| StreamKey { member_id, stream_id: StreamId(id) });
         self.index
             .read()
-            .sorted_streams
-            .range(first..=last)
-            .map(|stream| stream.stream_id)
+            .streams
+            .iter_range(first, last)
+            .map(|(stream, _)| stream.stream_id)
             .collect()
     }
 }
@@ -162,7 +162,7 @@ impl LedgerReader<'_> {
             return read_history();
         }
         let last_row =
-            self.ledger.index.read().streams.get(&stream).and_then(|chain| chain.get_last_row());
+            self.ledger.index.read().streams.get(stream).and_then(|it| it.chain.get_last_row());
         let Some(last_row) = last_row else { return read_history() };
         let limit = from_sequence
             .map_or(u64::MAX, |start| start.saturating_add(max_count.min(MAX_READ_LEAVES)));
@@ -249,8 +249,8 @@ impl LedgerReader<'_> {
                 || !matches!(ledger.tiers().part, LogPart::Inserted { .. });
         }
         let index = ledger.index.read();
-        let length = index.stream_heads.get(&stream).map_or(0, |head| head.next_sequence);
-        let last_row = index.streams.get(&stream).and_then(|chain| chain.get_last_row());
+        let length = index.streams.get(stream).map_or(0, |it| it.head.next_sequence);
+        let last_row = index.streams.get(stream).and_then(|it| it.chain.get_last_row());
         // J6: between two gaps, only a stream's own entries confirm the head that one peer has sent.
         if index.size() < size || !are_heads_confirmed && last_row.is_none() {
             return Err(StorageError::MissingHistory);

@@ -56,7 +56,7 @@ impl LedgerWriter {
     pub(crate) fn start(
         ledger: Arc<Ledger>,
         state: CommittedState,
-        replay_cost: u64,
+        (snapshot_writer, replay_cost): (SnapshotWriter, u64),
         archive_writer: Option<ArchiveWriter>,
         role: StoreRole,
         options: &StorageOptions,
@@ -65,7 +65,8 @@ impl LedgerWriter {
         let pending_snapshots = Arc::default();
         let (flusher_ledger, snapshots) = (ledger.clone(), Arc::clone(&pending_snapshots));
         let flusher = Worker::spawn("index-flush", bounded(1), move |requests| {
-            if let Err(error) = run_flusher(&flusher_ledger, &snapshots, &requests) {
+            if let Err(error) = run_flusher(&flusher_ledger, snapshot_writer, &snapshots, &requests)
+            {
                 error_sender.send(error).ok();
             }
         })?;
@@ -241,10 +242,10 @@ impl Drop for LedgerWriter {
 
 fn run_flusher(
     ledger: &Ledger,
+    mut snapshot_writer: SnapshotWriter,
     snapshots: &Mutex<PendingSnapshots>,
     requests: &Receiver<()>,
 ) -> Result<(), StorageError> {
-    let mut snapshot_writer = SnapshotWriter::new(&ledger.files, ledger.log.segments.log_id);
     while wait_for_flush_request(ledger, snapshots, requests) {
         write_index_pages(ledger)?;
         let Some(log_end) = snapshots.lock().find_first_log_end() else { continue };
@@ -257,7 +258,7 @@ fn run_flusher(
         write_index_pages(ledger)?;
         // A failed sync may have dropped pages from the cache, so it is never repeated.
         ledger.files.sync()?;
-        ledger.space().retry_write(|| snapshot_writer.write_snapshot(&snapshot))?;
+        ledger.space().retry_write(|| snapshot_writer.write_snapshot(&ledger.files, &snapshot))?;
         *ledger.snapshot_bounds.lock() = snapshot.get_bounds();
     }
     Ok(())

@@ -460,7 +460,7 @@ impl Archiver {
         {
             let genesis = epochs.get_committee(Epoch(0)).expect("the chain starts at genesis");
             self.pending_snapshot =
-                Some(file).zip(Snapshot::read(&self.ledger.files, log_id, genesis)?);
+                Snapshot::read(&self.ledger.files, log_id, genesis)?.map(|(it, _)| (file, it));
         }
         let Some((file, mut snapshot)) = (self.pending_snapshot)
             .take_if(|(_, it)| self.archive.contains(FileId::Segment(it.log_end.segment)))
