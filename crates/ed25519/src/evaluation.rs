@@ -47,6 +47,9 @@ pub fn confirm_equations<Field: Elements<LANES>, const LANES: usize>(
     equations: &[Equation],
 ) -> Vec<bool> {
     let mut results = vec![false; equations.len()];
+    if equations.is_empty() {
+        return results;
+    }
     let create_tables = || AllTables {
         small: Tables::new(8192, MIN_USE_COUNT),
         large: Tables::new(1024, MIN_LARGE_TABLE_USE_COUNT),

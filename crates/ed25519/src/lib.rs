@@ -5,6 +5,7 @@
 //! 56 additions and 7 doublings, four or eight at a time. This crate never rejects a signature: the caller
 //! passes the unconfirmed ones to `curve25519-dalek`. It handles no secret.
 
+mod challenges;
 #[cfg(target_arch = "x86_64")]
 mod evaluation;
 #[cfg(target_arch = "x86_64")]
@@ -18,6 +19,8 @@ mod table;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::scalar::Scalar;
+
+pub use crate::challenges::Challenges;
 
 /// A key gets its table at this use. The verifications before it cost about as much as the table, so
 /// no sequence of keys can make verification more than twice as expensive as without tables.
