@@ -32,23 +32,55 @@ pub struct PayloadStage {
 }
 
 impl PayloadStage {
-    /// Takes what has arrived together from `peer_id`. An invalid batch is only dropped, because an
-    /// honest relay may have forwarded it. Early batches return to their own peer's inputs, because
-    /// another peer may be paused.
+    /// Like [`PayloadStage::verify_turn`] for one peer.
     pub fn verify_arrivals(
         &mut self,
         peer_id: NodeId,
-        mut arrivals: Vec<Arrival>,
+        arrivals: Vec<Arrival>,
         committee: &Committee,
     ) -> Vec<Input> {
-        let (early, own_epoch) =
-            (self.early_batches.entry(peer_id).or_default(), committee.epoch());
+        self.verify_turn(vec![(peer_id, arrivals)], committee).remove(0)
+    }
+
+    /// Takes what has arrived from each peer, and returns the inputs in the same order. All signatures
+    /// share the vector lanes and one inversion. An invalid batch is only dropped, because an honest
+    /// relay may have forwarded it.
+    pub fn verify_turn(
+        &mut self,
+        mut arrivals_by_peer: Vec<(NodeId, Vec<Arrival>)>,
+        committee: &Committee,
+    ) -> Vec<Vec<Input>> {
+        let mut batches = Vec::new();
+        for (peer_id, arrivals) in &mut arrivals_by_peer {
+            self.select_current_batches(*peer_id, arrivals, committee.epoch(), &mut batches);
+        }
+        let mut verified = verify_batches(batches, committee).into_iter();
+        let mut convert_arrival = |arrival| match arrival {
+            Arrival::Input(input) => Some(input),
+            Arrival::Batch { sender, .. } => {
+                Some(Input::Batch { sender, batch: verified.next()?? })
+            }
+        };
+        (arrivals_by_peer.into_iter())
+            .map(|(_, arrivals)| arrivals.into_iter().filter_map(&mut convert_arrival).collect())
+            .collect()
+    }
+
+    /// Leaves only the batches of `own_epoch` in `arrivals`, and appends them to `batches`. Early batches
+    /// return to their own peer's arrivals, because another peer may be paused.
+    fn select_current_batches(
+        &mut self,
+        peer_id: NodeId,
+        arrivals: &mut Vec<Arrival>,
+        own_epoch: Epoch,
+        batches: &mut Vec<Arc<Batch>>,
+    ) {
+        let early = self.early_batches.entry(peer_id).or_default();
         if early.arrival_epoch != own_epoch {
             let held = std::mem::take(early).batches.into_iter();
             early.arrival_epoch = own_epoch;
             arrivals.splice(..0, held.map(|(sender, batch)| Arrival::Batch { sender, batch }));
         }
-        let mut batches = Vec::new();
         arrivals.retain(|arrival| {
             let Arrival::Batch { sender, batch } = arrival else { return true };
             let epoch = batch.header().epoch;
@@ -59,14 +91,6 @@ impl PayloadStage {
             }
             epoch == own_epoch
         });
-        let mut verified = verify_batches(batches, committee).into_iter();
-        let convert_arrival = |arrival| match arrival {
-            Arrival::Input(input) => Some(input),
-            Arrival::Batch { sender, .. } => {
-                Some(Input::Batch { sender, batch: verified.next()?? })
-            }
-        };
-        arrivals.into_iter().filter_map(convert_arrival).collect()
     }
 }
 
@@ -125,12 +149,15 @@ mod tests {
         };
         let arrivals = [(0, 0, 0), (1, 1, 0), (2, 0, 1), (3, 0, 0)].map(build_arrival);
         let mut stage = PayloadStage::default();
-        let inputs = stage.verify_arrivals(NodeId(1), arrivals.into(), &committee);
+        let other_arrivals = [(4, 1, 0), (5, 0, 0)].map(build_arrival);
+        let turn = vec![(NodeId(3), other_arrivals.into()), (NodeId(1), arrivals.into())];
+        let inputs = stage.verify_turn(turn, &committee);
         let find_nonce = |input: &Input| match input {
             Input::Batch { batch, .. } => Some(batch.header().nonce),
             _ => None,
         };
-        assert_eq!(Vec::from_iter(inputs.iter().filter_map(find_nonce)), [0, 3]);
+        let nonces = inputs.iter().map(|it| Vec::from_iter(it.iter().filter_map(find_nonce)));
+        assert_eq!(Vec::from_iter(nonces), [vec![5], vec![0, 3]]);
         assert_eq!(stage.early_batches[&NodeId(1)].batches.len(), 1);
 
         // Another peer may be paused, so its queue must not get the early batch.

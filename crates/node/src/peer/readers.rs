@@ -10,7 +10,8 @@ use nuvale_api::tls::{FrameBuffer, MAX_READ_BYTES};
 use nuvale_consensus::Input;
 use nuvale_flow::limits::{FRAME_COST_BYTES, MAX_QUEUED_PEER_BYTES};
 use nuvale_flow::peer::{BacklogMeter, Channel, ConnectionId};
-use nuvale_stages::PayloadStage;
+use nuvale_stages::{Arrival, PayloadStage};
+use nuvale_types::{Committee, NodeId};
 use slab::Slab;
 use tokio::sync::oneshot;
 
@@ -114,6 +115,15 @@ impl Reader {
     }
 }
 
+/// What one read of each connection has returned.
+#[derive(Default)]
+struct Turn {
+    arrivals_by_peer: Vec<(NodeId, Vec<Arrival>)>,
+    /// For each of `arrivals_by_peer`, with the inputs that follow its arrivals.
+    deliveries: Vec<PeerInputs>,
+    committee: Option<Arc<Committee>>,
+}
+
 #[derive(Default)]
 pub struct PeerReaders {
     readers: Slab<Reader>,
@@ -159,21 +169,28 @@ impl PeerReaders {
 
     /// Reads once from each connection that has data, and passes the verified inputs to `deliver`.
     pub fn read_connections(&mut self, mut deliver: impl FnMut(PeerInputs)) {
+        let (mut turn, mut failures) = (Turn::default(), Vec::new());
         for key in 0..self.readers.capacity() {
             if self.readers.get(key).is_some_and(Reader::is_due)
-                && let Err(error) = self.read_connection(key, &mut deliver)
+                && let Err(error) = self.read_connection(key, &mut turn)
             {
-                drop(self.readers.remove(key).connection.on_failure.send(error));
+                failures.push((self.readers.remove(key).connection.on_failure, error));
             }
         }
+        if let Some(committee) = turn.committee {
+            let inputs_by_peer = self.stage.verify_turn(turn.arrivals_by_peer, &committee);
+            for (mut delivery, mut inputs) in turn.deliveries.into_iter().zip(inputs_by_peer) {
+                inputs.append(&mut delivery.inputs);
+                if !inputs.is_empty() {
+                    deliver(PeerInputs { inputs, ..delivery });
+                }
+            }
+        }
+        failures.into_iter().for_each(|(on_failure, error)| drop(on_failure.send(error)));
         self.flush_forwarded_batches();
     }
 
-    fn read_connection(
-        &mut self,
-        key: usize,
-        deliver: &mut impl FnMut(PeerInputs),
-    ) -> anyhow::Result<()> {
+    fn read_connection(&mut self, key: usize, turn: &mut Turn) -> anyhow::Result<()> {
         let (frames, permit) = self.readers[key].read_frames(self.mailbox.clone())?;
         let backlog = self.readers[key].poll_backlog();
         let OpenConnection { link, inbound, .. } = &self.readers[key].connection;
@@ -184,15 +201,11 @@ impl PeerReaders {
             }
             let OpenConnection { link, inbound, channel, socket, .. } =
                 &self.readers[key].connection;
-            let (arrivals, committee) = (
-                inbound.decode_frames(link, *channel, socket, frames)?,
-                inbound.membership.get_committee(),
-            );
-            let mut inputs = self.stage.verify_arrivals(link.peer_id, arrivals, &committee);
-            inputs.extend(backlog);
-            if !inputs.is_empty() {
-                deliver(PeerInputs { connection_id: (link.peer_id, *channel), inputs, permit });
-            }
+            let arrivals = inbound.decode_frames(link, *channel, socket, frames)?;
+            let (connection_id, inputs) = ((link.peer_id, *channel), Vec::from_iter(backlog));
+            turn.arrivals_by_peer.push((link.peer_id, arrivals));
+            turn.deliveries.push(PeerInputs { connection_id, inputs, permit });
+            turn.committee.get_or_insert_with(|| inbound.membership.get_committee());
         }
         ensure!(!self.readers[key].frames.is_ended(), "the peer closed the connection");
         Ok(())
