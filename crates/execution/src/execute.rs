@@ -26,13 +26,22 @@ impl FullBlock {
         Self { id: header.compute_id(), block, batches: vec![Arc::new(batch)] }
     }
 
-    /// The memory of the decoded entries' leaf hashes, which is several times that of short entries.
-    pub fn get_leaf_hash_bytes(&self) -> usize {
+    /// The memory that decoding adds to the encoding: the leaf hashes and the decompressed submissions.
+    /// Either can be several times as long.
+    pub fn get_decoding_bytes(&self) -> usize {
         let submissions = self.batches.iter().flat_map(|batch| batch.submissions());
-        submissions.map(|submission| size_of_val(submission.leaf_hashes())).sum()
+        let hash_bytes: usize = submissions.map(|it| size_of_val(it.leaf_hashes())).sum();
+        let buffer_bytes: usize = self.batches.iter().map(|batch| batch.get_buffer_bytes()).sum();
+        hash_bytes + buffer_bytes - self.get_encoded_batch_bytes()
     }
 
+    /// Without compression, as `MAX_BLOCK_BYTES` counts them.
     pub fn get_batch_bytes(&self) -> usize {
+        self.batches.iter().map(|batch| batch.get_uncompressed_bytes()).sum()
+    }
+
+    /// As peers receive them and as the log stores them.
+    pub fn get_encoded_batch_bytes(&self) -> usize {
         self.batches.iter().map(|batch| batch.encoded().len()).sum()
     }
 }

@@ -97,7 +97,7 @@ impl PayloadStage {
 impl EarlyBatches {
     fn hold_batch(&mut self, sender: NodeId, batch: &Arc<Batch>) {
         if self.batches.len() < MAX_EARLY_BATCH_COUNT && self.byte_count < MAX_EARLY_BYTES {
-            self.byte_count += batch.encoded().len();
+            self.byte_count += batch.get_buffer_bytes();
             self.batches.push((sender, batch.clone()));
         }
     }

@@ -49,6 +49,11 @@ impl FormatVersion {
         self >= Self::V2
     }
 
+    /// Whether a batch may have the encoding of [`crate::compression`].
+    pub fn allows_compressed_batches(self) -> bool {
+        self >= Self::V2
+    }
+
     /// T3: whether the blocks before the ledger's first close record have the times of releases before 0.8.0.
     pub fn may_have_legacy_block_times(self) -> bool {
         self == Self::V1

@@ -6,13 +6,16 @@ pub const MAX_SUBMISSION_ENTRIES: usize = 4096;
 pub const MAX_SUBMISSION_BYTES: usize = 1 << 20;
 /// The highest value of the `max_entry_bytes` setting. Such an entry fits in one submission.
 pub const MAX_ENTRY_BYTES: usize = 1_000_000;
-/// The longest encoded batch.
+/// The longest encoded batch, without compression.
 pub const MAX_BATCH_BYTES: usize = 2 << 20;
+/// How many bytes of memory one byte of a compressed batch may need once it is decoded. The leaf hashes
+/// of uncompressed entries of one byte need about as many.
+pub const MAX_BATCH_EXPANSION: usize = 8;
 /// The most control records in one batch, unless they form a close record (T1).
 pub const MAX_BATCH_CONTROL_RECORDS: usize = 4;
 /// The most batches in one block.
 pub const MAX_BLOCK_BATCHES: usize = 1024;
-/// The highest total length of the batches of one block.
+/// The highest total length of the batches of one block, without compression.
 pub const MAX_BLOCK_BYTES: usize = 8 << 20;
 /// How far a block's height may exceed the height of its `prepared` ancestor (S2).
 pub const PIPELINE_WINDOW: u64 = 64;

@@ -68,7 +68,7 @@ pub(crate) struct Pool {
 }
 
 fn get_memory_bytes(batch: &Batch) -> usize {
-    batch.encoded().len() + BATCH_OVERHEAD_BYTES
+    batch.get_buffer_bytes() + BATCH_OVERHEAD_BYTES
 }
 
 impl Pool {

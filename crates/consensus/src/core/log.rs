@@ -40,7 +40,7 @@ impl Log {
         match &record {
             LogRecord::Block(block) => {
                 bytes += borsh::object_length(block).expect("a block fits in memory");
-                bytes += block.get_leaf_hash_bytes();
+                bytes += block.get_decoding_bytes();
             }
             LogRecord::LastVote(proof) => self.logged_votes.insert_proof(proof.clone()),
             LogRecord::Certificate(_) => {}

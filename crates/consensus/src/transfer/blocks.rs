@@ -274,8 +274,8 @@ impl BlockFetcher {
             true => self.unlinked_bytes + bytes,
             false => 0,
         };
-        let hash_bytes = full_block.get_leaf_hash_bytes();
-        self.transfer.memory_factor = self.transfer.memory_factor.max(1 + hash_bytes / bytes);
+        let decoding_bytes = full_block.get_decoding_bytes();
+        self.transfer.memory_factor = self.transfer.memory_factor.max(1 + decoding_bytes / bytes);
         self.uncommitted.push((sender, Arc::new(full_block)));
         Ok(())
     }

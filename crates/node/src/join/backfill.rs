@@ -231,7 +231,7 @@ impl Backfill {
         blocks: &[Arc<ExecutedBlock>],
     ) -> std::io::Result<()> {
         for block in blocks.iter().map(|executed| &executed.full_block) {
-            let bytes = borsh::object_length(&block.block)? + block.get_batch_bytes();
+            let bytes = borsh::object_length(&block.block)? + block.get_encoded_batch_bytes();
             self.fetched_bytes.inc_by(bytes as u64);
             (fetch.progressed_at, fetch.has_reported_stall) = (Some(Instant::now()), false);
         }

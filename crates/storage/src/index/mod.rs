@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_execution::{CloseState, Commit, CommittedState, ExecutedBlock, StreamMap};
+use nuvale_types::compression::SubmissionLocation;
 use nuvale_types::merkle::{Frontier, hash_children};
 use nuvale_types::{
     BlockRef, Digest, Epoch, EpochChain, Height, StreamHead, Submission, VerifiedCertificate,
@@ -200,18 +201,16 @@ impl Index {
         self.tables[TableId::Blocks.get_index()].push(&row);
         self.committed_end = self.committed_end.max(extent.get_end());
         let batch_offsets = locate_batches(&block.full_block, extent.offset);
-        let offsets: Vec<Vec<_>> = (block.full_block.batches.iter().zip(batch_offsets))
-            .map(|(batch, start)| {
-                batch.iter_submission_offsets().map(|at| start.advance(at)).collect()
-            })
-            .collect();
+        let locations: Vec<_> =
+            block.full_block.batches.iter().map(|batch| batch.locate_submissions()).collect();
         let mut parent_hashes = block.execution.parent_hashes.iter();
         for (appended, (_, submission)) in
             block.execution.appended.iter().zip(block.iter_appended())
         {
             self.push_submission(
                 submission,
-                offsets[appended.batch_index][appended.submission_index],
+                batch_offsets[appended.batch_index],
+                &locations[appended.batch_index][appended.submission_index],
                 &mut parent_hashes,
             );
         }
@@ -220,7 +219,8 @@ impl Index {
     fn push_submission(
         &mut self,
         submission: &Submission,
-        offset: LogOffset,
+        batch_offset: LogOffset,
+        SubmissionLocation { range, packing }: &SubmissionLocation,
         parent_hashes: &mut Iter<Digest>,
     ) {
         let row = Count(self.get_table(TableId::Submissions).get_row_count());
@@ -235,7 +235,11 @@ impl Index {
         EntryEnd::iter_rows(submission)
             .for_each(|end| self.tables[TableId::EntryEnds.get_index()].push(&end));
         self.tables[TableId::Submissions.get_index()].push(&SubmissionRow {
-            extent: Extent { offset, length: submission.encoded().len() as u32 },
+            extent: Extent {
+                offset: batch_offset.advance(range.start),
+                length: range.len() as u32,
+            },
+            packing: *packing,
             member_id: submission.stream().member_id,
             entry_count: submission.entry_count() as u16,
             first_position,

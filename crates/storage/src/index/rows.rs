@@ -3,6 +3,7 @@
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use nuvale_types::compression::{CHUNK_BYTES, Packing};
 use nuvale_types::{BlockRef, Digest, Header, MemberId, StreamHead, Submission};
 use smallvec::SmallVec;
 
@@ -128,9 +129,15 @@ impl BlockRow {
     }
 }
 
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+/// A row's `packing` is stored above this many bits of its extent's length: 0 if it is uncompressed, 1 for
+/// multiple chunks, and otherwise 2 plus the index.
+const LENGTH_BITS: u32 = 21;
+
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct SubmissionRow {
+    /// The submission, or the compressed group that has it.
     pub extent: Extent,
+    pub packing: Packing,
     pub member_id: MemberId,
     pub entry_count: u16,
     pub first_position: Count,
@@ -141,7 +148,52 @@ pub(crate) struct SubmissionRow {
     pub jump_row: Count,
 }
 
+impl BorshSerialize for SubmissionRow {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let packing = match self.packing {
+            Packing::Uncompressed => 0,
+            Packing::MultipleChunks => 1,
+            Packing::SingleChunk { index } => 2 + u32::from(index),
+        };
+        let extent = Extent { length: self.extent.length | packing << LENGTH_BITS, ..self.extent };
+        let counts = [self.first_position, self.first_sequence, self.previous_row, self.jump_row];
+        (extent, self.member_id, self.entry_count, counts).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for SubmissionRow {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (extent, member_id, entry_count) = <(Extent, _, _)>::deserialize_reader(reader)?;
+        let (first_position, first_sequence, previous_row, jump_row) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            extent: Extent { length: extent.length % (1 << LENGTH_BITS), ..extent },
+            packing: match extent.length >> LENGTH_BITS {
+                0 => Packing::Uncompressed,
+                1 => Packing::MultipleChunks,
+                packing => Packing::SingleChunk { index: packing as u16 - 2 },
+            },
+            member_id,
+            entry_count,
+            first_position,
+            first_sequence,
+            previous_row,
+            jump_row,
+        })
+    }
+}
+
 impl SubmissionRow {
+    /// At most what the entries count against a read's `max_bytes`. It does not depend on a compressed length, which the
+    /// length of a page would reveal to a member.
+    pub fn get_min_entry_bytes(&self) -> usize {
+        match self.packing {
+            Packing::Uncompressed => self.extent.length as usize - Submission::FIXED_BYTES,
+            Packing::SingleChunk { .. } => size_of::<Digest>() * usize::from(self.entry_count),
+            Packing::MultipleChunks => CHUNK_BYTES - Submission::FIXED_BYTES,
+        }
+    }
+
     pub fn get_end_position(&self) -> u64 {
         self.first_position.0 + u64::from(self.entry_count)
     }

@@ -1,4 +1,5 @@
 use nuvale_types::MemberId;
+use nuvale_types::compression::Packing;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::merkle::Subtree;
 
@@ -16,6 +17,7 @@ fn rows_above_32_bits_keep_their_values_and_addresses() {
         let count = Count(LARGE_COUNT + offset);
         table.push(&SubmissionRow {
             extent: Extent { offset: LogOffset::START, length: 1 },
+            packing: Packing::Uncompressed,
             member_id: MemberId(0),
             entry_count: 1,
             first_position: count,

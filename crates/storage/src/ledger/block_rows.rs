@@ -291,13 +291,16 @@ impl Ledger {
         let batch_offsets = locate_batches(block, LogOffset { byte: 0, ..row.extent.offset });
         let mut candidates = Vec::new();
         for (batch, batch_offset) in block.batches.iter().zip(batch_offsets) {
-            let submissions = batch.submissions().iter().zip(batch.iter_submission_offsets());
-            let matching = submissions.filter(|(it, _)| {
+            let submissions = batch.submissions().iter().zip(batch.locate_submissions());
+            let matching = submissions.filter(|(it, location)| {
                 (it.stream().member_id, it.first_sequence(), it.entry_count())
                     == (row.member_id, row.first_sequence.0, row.entry_count.into())
-                    && it.encoded().len() == row.extent.length as usize
+                    && (location.range.len(), location.packing)
+                        == (row.extent.length as usize, row.packing)
             });
-            candidates.extend(matching.map(|(it, offset)| (it, batch_offset.advance(offset))));
+            candidates.extend(
+                matching.map(|(it, location)| (it, batch_offset.advance(location.range.start))),
+            );
         }
         // A row names no stream, so only the leaves tell such submissions apart.
         if candidates.iter().any(|(it, _)| it.leaf_hashes() != candidates[0].0.leaf_hashes()) {

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use nuvale_types::limits::MAX_READ_LEAVES;
 use nuvale_types::{
     ConfigurationRecord, Digest, Entry, MemberId, Position, StreamHead, StreamId, StreamKey,
-    Submission,
 };
 
 use super::payloads::Selection;
@@ -350,6 +349,6 @@ pub(super) fn count_within(costs: impl Iterator<Item = usize>, max_bytes: usize)
 
 /// How many of `rows` to read for `max_bytes` of entries. The first and last may count in part.
 fn count_rows_within(rows: &[SubmissionRow], max_bytes: usize) -> usize {
-    let costs = rows.iter().skip(1).map(|row| row.extent.length as usize - Submission::FIXED_BYTES);
+    let costs = rows.iter().skip(1).map(SubmissionRow::get_min_entry_bytes);
     rows.len().min(count_within(costs, max_bytes) + 2)
 }

@@ -103,7 +103,7 @@ impl RecordContent {
             Self::Record(LogRecord::Block(block)) => {
                 get_encoded_length(&block.block)
                     + BATCH_LENGTH_BYTES * block.batches.len()
-                    + block.get_batch_bytes()
+                    + block.get_encoded_batch_bytes()
             }
             Self::Record(LogRecord::Certificate(certificate)) => get_encoded_length(certificate),
             Self::Record(LogRecord::LastVote(proof)) => get_encoded_length(proof),

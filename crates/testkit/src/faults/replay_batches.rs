@@ -82,7 +82,7 @@ impl ReplayBatches {
             && context.is_leading()
         {
             // Skipped submissions leave the checkpoint as it is.
-            let count = (MAX_BLOCK_BYTES / 2 / batch.encoded().len())
+            let count = (MAX_BLOCK_BYTES / 2 / batch.get_uncompressed_bytes())
                 .min(MAX_BLOCK_BATCHES - honest.batch_digests.len());
             let digests = honest.batch_digests.iter().copied().chain(vec![batch.digest(); count]);
             context.emit_output(Output::SendBatch(Recipients::All, batch.clone()));

@@ -1,6 +1,7 @@
 //! Tests of the public API, in one binary to keep link time low.
 
 mod certificates;
+mod compression;
 mod decoders;
 mod epochs;
 mod evidence;

@@ -66,7 +66,8 @@ fn offsets_locate_the_submissions_of_a_batch() {
     let batch = build_batch();
     let decode_at =
         |offset| Submission::decode_prefix(&mut batch.encoded().slice(offset..)).unwrap();
-    let located: Vec<_> = batch.iter_submission_offsets().map(decode_at).collect();
+    let located: Vec<_> =
+        batch.locate_submissions().iter().map(|it| decode_at(it.range.start)).collect();
     assert_eq!(located, batch.submissions());
 }
 
