@@ -28,6 +28,7 @@ pub fn convert_error(error: Error) -> PyErr {
     let message = error.to_string();
     match error {
         Error::Timeout { .. }
+        | Error::KeyedTimeout(_)
         | Error::NoAgreement
         | Error::UnconfirmedRepeat(_)
         | Error::UnconfirmedFirstSequence
@@ -35,7 +36,9 @@ pub fn convert_error(error: Error) -> PyErr {
         Error::UnknownKey | Error::NotMember | Error::UnknownNode(_) | Error::UnknownMember(_) => {
             ConfigurationError::new_err(message)
         }
-        Error::FutureCutoff(_) => pyo3::exceptions::PyValueError::new_err(message),
+        Error::FutureCutoff(_) | Error::InvalidEnvelope(_) => {
+            pyo3::exceptions::PyValueError::new_err(message)
+        }
         Error::Fork(fork) if fork.is_proved() => ForkError::new_err((message, format_fork(&fork))),
         Error::Fork(fork) => CheckpointMismatchError::new_err((message, format_fork(&fork))),
         _ => RefusedError::new_err(message),
@@ -57,6 +60,8 @@ pub fn convert_append_error(py: Python, error: AppendError) -> PyErr {
         AppendError::Rejected(rejection) => {
             let (reason, cause) = match rejection {
                 Rejection::Empty => ("empty", None),
+                Rejection::InvalidEnvelope(_) => ("invalid_envelope", None),
+                Rejection::KeyConflict { .. } => ("key_conflict", None),
                 Rejection::TooLarge { .. } => ("too_large", None),
                 Rejection::QueueFull { .. } | Rejection::Overloaded => ("overloaded", None),
                 Rejection::SequenceConflict { .. } => ("sequence_conflict", None),

@@ -32,7 +32,10 @@ impl From<Entry> for proto::Entry {
             stream_id: entry.stream_id.0,
             sequence: entry.sequence,
             salt: Bytes::copy_from_slice(&entry.salt.0),
-            payload: entry.payload,
+            payload: match entry.envelope {
+                Some(_) => entry.get_stored_bytes().into_owned().into(),
+                None => entry.payload,
+            },
         }
     }
 }
@@ -49,6 +52,7 @@ impl TryFrom<proto::Entry> for Entry {
             stream_id: StreamId(entry.stream_id),
             sequence: entry.sequence,
             salt,
+            envelope: None,
             payload: entry.payload,
         })
     }

@@ -80,12 +80,15 @@ fn has_exhausted_resource(error: &anyhow::Error) -> bool {
 
 fn get_client_exit_code(error: &ClientError) -> u8 {
     match error {
-        ClientError::UnknownNode(_) | ClientError::FutureCutoff(_) => 2,
+        ClientError::UnknownNode(_)
+        | ClientError::FutureCutoff(_)
+        | ClientError::InvalidEnvelope(_) => 2,
         ClientError::Timeout { cause, .. } => match **cause {
             NodeError::Invalid(VerifyError::WrongLedger { .. }) => 1,
             _ => 3,
         },
         ClientError::NoAgreement
+        | ClientError::KeyedTimeout(_)
         | ClientError::UnconfirmedRepeat(_)
         | ClientError::UnconfirmedFirstSequence
         | ClientError::TooFewStatuses { .. }

@@ -6,13 +6,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use nuvale_flow::{ProvedEntry, SaltSource};
 use nuvale_types::merkle::{PartialTree, prove_inclusion};
-use nuvale_types::{Digest, Entry, Position, Receipt, StreamHead, StreamKey, VerifiedCertificate};
+use nuvale_types::{
+    Digest, Entry, EnvelopeFormat, Position, Receipt, StreamHead, StreamKey, VerifiedCertificate,
+};
 
 /// What one response proved about a stream. All entries of the response share it.
 pub(crate) struct StreamProof {
     pub stream: StreamKey,
     pub tree: PartialTree,
     pub certificate: VerifiedCertificate,
+    pub envelope_format: EnvelopeFormat,
 }
 
 /// A verified acknowledgement. Cheap to clone.
@@ -21,6 +24,7 @@ pub struct CommittedEntry {
     pub position: Position,
     pub sequence: u64,
     pub leaf_hash: Digest,
+    /// As stored, with any envelope. [`Self::build_entry`] separates them.
     pub payload: Bytes,
     pub(crate) salt: SaltSource,
     pub(crate) proof: Arc<StreamProof>,
@@ -39,7 +43,7 @@ impl CommittedEntry {
     /// The fields that `leaf_hash` commits.
     pub fn build_entry(&self) -> Entry {
         let stream = self.stream();
-        Entry {
+        let entry = Entry {
             member_id: stream.member_id,
             stream_id: stream.stream_id,
             sequence: self.sequence,
@@ -47,8 +51,10 @@ impl CommittedEntry {
                 SaltSource::Entry(salt) => salt,
                 SaltSource::Submission(salt) => salt.derive_entry_salt(self.sequence),
             },
+            envelope: None,
             payload: self.payload.clone(),
-        }
+        };
+        self.proof.envelope_format.split_envelope(self.position, entry)
     }
 
     /// Extracts the proof that verifies offline. Needs no node.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_flow::{Failure, Refusal};
-use nuvale_types::{BlockTime, Epoch, MemberId, NodeId, Position, VerifyError};
+use nuvale_types::{BlockTime, EnvelopeError, Epoch, MemberId, NodeId, Position, VerifyError};
 use tonic::{Code, Status};
 
 use crate::Fork;
@@ -135,6 +135,10 @@ pub enum Error {
     /// The configuration change has or may have committed. Its removed nodes must keep running.
     #[error("the change is not confirmed: {0}")]
     UnconfirmedChange(String),
+    #[error(transparent)]
+    InvalidEnvelope(#[from] EnvelopeError),
+    #[error("no result within {0:?}: append the entry again with the same idempotency key")]
+    KeyedTimeout(Duration),
     #[error("no max_faulty + 1 nodes gave the same answer")]
     NoAgreement,
     #[error("the runtime shut down")]
@@ -160,6 +164,12 @@ pub enum AppendError {
 pub enum Rejection {
     #[error("the entry is empty")]
     Empty,
+    #[error(transparent)]
+    InvalidEnvelope(#[from] EnvelopeError),
+    #[error(
+        "the idempotency key belongs to the entry at position {position}, which has another payload or envelope"
+    )]
+    KeyConflict { position: Position },
     #[error("the entry has {length} bytes, above max_entry_bytes = {limit}")]
     TooLarge { length: usize, limit: usize },
     #[error("the writer's queue has reached max_queued_bytes = {limit}: wait for space")]

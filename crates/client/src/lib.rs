@@ -33,8 +33,10 @@ mod copy_check;
 mod copy_verification;
 mod documents;
 mod entry_limits;
+mod envelopes;
 mod error;
 mod evidence;
+mod keyed;
 mod line_formatter;
 mod line_reader;
 mod lost_entries;
@@ -62,6 +64,7 @@ pub use self::documents::{
 pub use self::entry_limits::EntryLimits;
 pub use self::error::{AppendError, Error, NodeError, Rejection};
 pub use self::evidence::EvidenceReader;
+pub use self::keyed::{KeyedEntry, KeyedWriter, PendingKeyedAppend};
 pub use self::line_formatter::{
     format_dated_receipts, format_evidence_line, format_line, format_receipts,
     format_receipts_in_parallel, format_self_contained_line,
@@ -72,8 +75,8 @@ pub use self::parallel::{has_thread_pool, run_on_new_thread};
 pub use self::proof_documents::ProofDocument;
 pub use self::proofs::InclusionProof;
 pub use self::read::{
-    CheckpointLine, Leaf, MemberReader, Page, Reader, ReceiptReader, TimeBound, TimeRange,
-    format_leaves,
+    CheckpointLine, Leaf, MemberReader, Page, Reader, ReceiptReader, SelectionReader, TimeBound,
+    TimeRange, format_leaves,
 };
 pub use self::writer::{
     AppendChain, Completion, CompletionCallback, PendingAppend, StreamOptions, StreamWriter,
@@ -82,6 +85,6 @@ pub use bytes::Bytes;
 pub use nuvale_api::files::FileError;
 pub use nuvale_api::files::read_key_file;
 pub use nuvale_types::{
-    self as types, BlockTime, Checkpoint, Cutoff, CutoffProof, EpochChain, MemberId, NodeId,
-    Position, Receipt, StreamId, StreamKey,
+    self as types, BlockTime, Checkpoint, Cutoff, CutoffProof, Envelope, EnvelopeError, EpochChain,
+    MemberId, NodeId, Position, Receipt, StreamId, StreamKey,
 };

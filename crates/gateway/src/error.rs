@@ -26,6 +26,7 @@ pub enum ErrorCode {
     MethodNotAllowed,
     RequestTimeout,
     SequenceConflict,
+    KeyConflict,
     SequencePastHead,
     TooManyStreams,
     TooLarge,
@@ -51,9 +52,10 @@ impl ErrorCode {
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
-            Self::SequenceConflict | Self::SequencePastHead | Self::TooManyStreams => {
-                StatusCode::CONFLICT
-            }
+            Self::SequenceConflict
+            | Self::KeyConflict
+            | Self::SequencePastHead
+            | Self::TooManyStreams => StatusCode::CONFLICT,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::UnsupportedMediaType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
             Self::Fork | Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
@@ -122,12 +124,13 @@ impl From<Error> for ApiError {
             Error::SequencePastHead { .. } => ErrorCode::SequencePastHead,
             Error::TooManyStreams { .. } => ErrorCode::TooManyStreams,
             Error::BeyondLedger { .. } | Error::UnknownMember(_) => ErrorCode::NotFound,
-            Error::FutureCutoff(_) => ErrorCode::InvalidRequest,
+            Error::FutureCutoff(_) | Error::InvalidEnvelope(_) => ErrorCode::InvalidRequest,
             Error::Fork(_) => ErrorCode::Fork,
             Error::Timeout { .. }
             | Error::UnknownNode(_)
             | Error::TooFewStatuses { .. }
             | Error::UnconfirmedChange(_)
+            | Error::KeyedTimeout(_)
             | Error::NoAgreement
             | Error::UnconfirmedRepeat(_)
             | Error::UnconfirmedFirstSequence
@@ -152,7 +155,8 @@ impl From<AppendError> for ApiError {
 impl From<Rejection> for ApiError {
     fn from(rejection: Rejection) -> Self {
         let code = match rejection {
-            Rejection::Empty => ErrorCode::InvalidRequest,
+            Rejection::Empty | Rejection::InvalidEnvelope(_) => ErrorCode::InvalidRequest,
+            Rejection::KeyConflict { .. } => ErrorCode::KeyConflict,
             Rejection::TooLarge { .. } => ErrorCode::TooLarge,
             Rejection::SequenceConflict { .. } => ErrorCode::SequenceConflict,
             Rejection::QueueFull { .. } | Rejection::Overloaded => ErrorCode::Overloaded,

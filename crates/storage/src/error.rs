@@ -63,6 +63,8 @@ pub enum StorageError {
     Interrupted,
     #[error("the node is still reading the times of earlier blocks")]
     IncompleteTimeIndex,
+    #[error("the node has not indexed the envelopes of this part of the ledger: ask another node")]
+    IncompleteEnvelopeIndex,
     #[error("block {height} of epoch {epoch} is damaged until repaired: read from another node")]
     DamagedBlock { epoch: Epoch, height: Height },
     #[error("page {page} of {path} is damaged until rebuilt: read from another node")]

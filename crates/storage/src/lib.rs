@@ -52,8 +52,8 @@ pub use join::{
     install_join_snapshot, list_loss_files, read_loss_file,
 };
 pub use ledger::{
-    BlockPage, BlockSpan, CertifiedGroup, CopyVerifier, HistoryScan, HistoryStatus, Holding,
-    HoldingRange, Holdings, Leaf, Ledger, LedgerReader, LedgerWriter, MAX_READ_BLOCKS,
+    BlockPage, BlockSpan, CertifiedGroup, CopyVerifier, EntrySelector, HistoryScan, HistoryStatus,
+    Holding, HoldingRange, Holdings, Leaf, Ledger, LedgerReader, LedgerWriter, MAX_READ_BLOCKS,
     SampledAnswer, StorageStatus, VerificationError, VerificationProgress,
 };
 pub use log::{

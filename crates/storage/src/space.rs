@@ -185,7 +185,7 @@ impl DiskSpace {
         self.find_spare_bytes(reserve_count).unwrap_or(0)
     }
 
-    fn find_spare_bytes(&self, reserve_count: u64) -> Option<i64> {
+    pub(crate) fn find_spare_bytes(&self, reserve_count: u64) -> Option<i64> {
         let (free_bytes, reserved_bytes) = self.measure_free_and_reserved_bytes()?;
         Some(free_bytes.checked_signed_diff(reserve_count * reserved_bytes).unwrap_or(i64::MAX))
     }

@@ -54,6 +54,11 @@ impl FormatVersion {
         self >= Self::V2
     }
 
+    /// Whether an entry that starts with the ledger's marker has an [`crate::Envelope`].
+    pub fn has_envelopes(self) -> bool {
+        self >= Self::V2
+    }
+
     /// T3: whether the blocks before the ledger's first close record have the times of releases before 0.8.0.
     pub fn may_have_legacy_block_times(self) -> bool {
         self == Self::V1

@@ -1,10 +1,13 @@
 //! The leaves of the ledger's Merkle tree.
 
+use std::borrow::Cow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{base64_bytes, define_byte_string};
+use crate::envelope::{EncodedEnvelope, EnvelopeFields};
 use crate::merkle::LEAF_PREFIX;
 use crate::{Digest, MemberId, StreamId};
 
@@ -43,6 +46,10 @@ pub struct Entry {
     pub stream_id: StreamId,
     pub sequence: u64,
     pub salt: Salt,
+    /// The stored bytes are these, followed by `payload`. It is absent until
+    /// [`crate::EnvelopeFormat::split_envelope`], which the SDK calls for every entry that it returns.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub envelope: Option<EncodedEnvelope>,
     #[serde(rename = "payload_base64", with = "base64_bytes")]
     pub payload: Bytes,
 }
@@ -50,7 +57,19 @@ pub struct Entry {
 impl Entry {
     pub fn compute_leaf_hash(&self) -> Digest {
         let stream = StreamKey { member_id: self.member_id, stream_id: self.stream_id };
-        hash_entry_leaf(stream, self.sequence, &self.salt, &self.payload)
+        hash_entry_leaf(stream, self.sequence, &self.salt, &self.get_stored_bytes())
+    }
+
+    pub fn get_envelope(&self) -> Option<EnvelopeFields<'_>> {
+        self.envelope.as_ref().map(EncodedEnvelope::get_fields)
+    }
+
+    /// The envelope, followed by the payload.
+    pub fn get_stored_bytes(&self) -> Cow<'_, [u8]> {
+        match &self.envelope {
+            Some(envelope) => [envelope.as_bytes(), &self.payload].concat().into(),
+            None => self.payload[..].into(),
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::encoding::base64_bytes;
+use crate::envelope::EncodedEnvelope;
 use crate::merkle::verify_inclusion;
 use crate::{
     BlockTime, Certificate, Digest, Entry, EpochChain, MemberId, Position, Salt, StreamId,
@@ -35,6 +36,7 @@ struct ReceiptFields {
     stream_id: StreamId,
     sequence: u64,
     salt: Salt,
+    envelope: Option<EncodedEnvelope>,
     #[serde(rename = "payload_base64", with = "base64_bytes")]
     payload: Bytes,
     inclusion_proof: Vec<Digest>,
@@ -49,10 +51,10 @@ impl TryFrom<ReceiptFields> for Receipt {
 
     fn try_from(fields: ReceiptFields) -> Result<Self, VerifyError> {
         fields.certificate.check_time(fields.recorded_at)?;
-        let ReceiptFields { member_id, stream_id, sequence, salt, payload, .. } = fields;
+        let ReceiptFields { member_id, stream_id, sequence, salt, envelope, payload, .. } = fields;
         Ok(Self {
             position: fields.position,
-            entry: Entry { member_id, stream_id, sequence, salt, payload },
+            entry: Entry { member_id, stream_id, sequence, salt, envelope, payload },
             inclusion_proof: fields.inclusion_proof,
             certificate: fields.certificate,
         })
@@ -106,10 +108,12 @@ impl Receipt {
     pub fn verify(&self, epochs: &EpochChain) -> Result<VerifiedCertificate, VerifyError> {
         let certificate = epochs.verify_certificate(Certificate::clone(&self.certificate))?;
         self.verify_with(&certificate)?;
+        epochs.get_envelope_format().check_entry(self.position, &self.entry)?;
         Ok(certificate)
     }
 
-    /// Verifies the receipt, given that its certificate is already verified as `certificate`.
+    /// Verifies the receipt, given that its certificate is already verified as `certificate`. Only
+    /// [`Self::verify`] checks that the first of the entry's bytes count as an envelope.
     pub fn verify_with(&self, certificate: &VerifiedCertificate) -> Result<(), VerifyError> {
         if self.certificate != *certificate.as_shared() {
             return Err(VerifyError::InvalidProof("the receipt has another certificate"));

@@ -62,8 +62,14 @@ impl Fixture {
             .extend(Arc::new(EpochProof { record, inclusion_proof: Vec::new(), certificate }))
             .unwrap();
         let (member_id, stream_id) = (MemberId(1), StreamId(0));
-        let entry =
-            Entry { member_id, stream_id, sequence: 0, salt: Salt::ZERO, payload: "a".into() };
+        let entry = Entry {
+            member_id,
+            stream_id,
+            sequence: 0,
+            salt: Salt::ZERO,
+            envelope: None,
+            payload: "a".into(),
+        };
         let certificate =
             certify_leaves(epochs.current(), &[record_hash, entry.compute_leaf_hash()]);
         let mut receipt = json!(Receipt {

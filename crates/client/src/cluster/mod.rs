@@ -20,8 +20,8 @@ use nuvale_api::files::{FileError, FileErrorCause};
 use nuvale_flow::ClusterHealth;
 use nuvale_types::encoding::decode;
 use nuvale_types::{
-    Committee, Configuration, ConfigurationError, Epoch, EpochChain, EpochProof, LedgerId,
-    VerifyError,
+    Committee, Configuration, ConfigurationError, EnvelopeFormat, Epoch, EpochChain, EpochProof,
+    LedgerId, VerifyError,
 };
 use parking_lot::{Mutex, RwLock};
 
@@ -109,6 +109,11 @@ impl Cluster {
     /// The epochs that are verified so far.
     pub fn get_epochs(&self) -> Arc<EpochChain> {
         self.0.certificates.read().epochs.clone()
+    }
+
+    /// Covers every position of the epochs that are verified so far.
+    pub fn get_envelope_format(&self) -> EnvelopeFormat {
+        self.0.certificates.read().epochs.get_envelope_format()
     }
 
     /// The committee of the newest verified epoch.

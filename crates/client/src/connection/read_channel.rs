@@ -180,7 +180,7 @@ mod tests {
         };
         let request = build_query();
         let (first, second, ()) =
-            tokio::join!(channel.send_query(request), channel.send_query(request), answer);
+            tokio::join!(channel.send_query(request.clone()), channel.send_query(request), answer);
         assert_eq!(first.unwrap(), Some(build_answer()));
         assert!(matches!(second, Err(NodeError::Unavailable(detail)) if detail == "2"));
     }

@@ -39,6 +39,7 @@ pub(super) fn check_documents(
     let mut documents = map_in_parallel(texts, |text| parse_document(text.as_ref()));
     extend_epochs(epochs, &mut documents);
     let certificates = verify_certificates(epochs, &documents);
+    let format = epochs.get_envelope_format();
     let check_claim = |claim| match claim {
         Claim::Evidence(evidence) => {
             let committee = epochs.get_committee(evidence.epoch)?;
@@ -49,13 +50,18 @@ pub(super) fn check_documents(
             proof.verify(epochs).map_err(|error| describe_error(&error, "cutoff", epochs))?;
             Ok(Checked::Cutoff(proof))
         }
-        Claim::Leaf { position, leaf_hash, content } => {
+        Claim::Leaf { position, leaf_hash, content, enveloped_entry } => {
+            enveloped_entry.map_or(Ok(()), |entry| format.check_entry(position, &entry))?;
             Ok(Checked::Leaf { position, leaf_hash, content })
         }
-        Claim::Certified { certificate, claim } => {
+        Claim::Certified { certificate, mut claim } => {
             let certificate = (certificates[certificate].as_ref())
                 .map_err(|error| describe_error(error, "certificate", epochs))?;
             verify_claim(&claim, certificate)?;
+            if let TreeClaim::Inclusion { position, entry, .. } = &mut claim {
+                entry.iter().try_for_each(|entry| format.check_entry(*position, entry))?;
+                *entry = entry.take().map(|entry| format.split_envelope(*position, entry));
+            }
             Ok(Checked::Certified { certificate: certificate.clone(), claim })
         }
     };

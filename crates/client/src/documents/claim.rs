@@ -4,6 +4,7 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use nuvale_api::files::json::parse_json;
 use nuvale_types::encoding::base64_bytes;
+use nuvale_types::envelope::EncodedEnvelope;
 use nuvale_types::merkle::RangeProof;
 use nuvale_types::{
     BlockTime, Checkpoint, ConfigurationRecord, Cutoff, CutoffProof, Digest, Entry, Epoch,
@@ -30,6 +31,8 @@ pub(super) enum Claim<'text> {
         position: Position,
         leaf_hash: Digest,
         content: LeafContent,
+        /// Present if it has an envelope, which needs a check against the epochs.
+        enveloped_entry: Option<Box<Entry>>,
     },
     Certified {
         certificate: &'text str,
@@ -96,6 +99,7 @@ define_fields! {
     stream_id: StreamId,
     sequence: u64,
     salt: Salt,
+    envelope: EncodedEnvelope,
     payload_base64: Payload,
     configuration_record: Box<ConfigurationRecord>,
     inclusion_proof: Vec<Digest>,
@@ -154,17 +158,25 @@ impl<'text> Fields<'text> {
             self.leaf_hash.is_some() && self.inclusion_proof.is_none(),
             "expected a receipt or proof with `certificate`, or evidence with `kind`"
         );
+        let mut enveloped_entry = None;
         let (content, content_hash) = if let Some(record) = self.configuration_record.take() {
             (LeafContent::ConfigurationRecord, Some(record.compute_leaf_hash()))
         } else if let Some(entry) = self.take_entry()? {
             let stream = StreamKey { member_id: entry.member_id, stream_id: entry.stream_id };
             let content = LeafContent::Entry { stream, sequence: entry.sequence };
-            (content, Some(entry.compute_leaf_hash()))
+            let leaf_hash = entry.compute_leaf_hash();
+            enveloped_entry = entry.envelope.is_some().then(|| entry.into());
+            (content, Some(leaf_hash))
         } else {
             (LeafContent::Absent, None)
         };
         let leaf_hash = self.take_leaf_hash(content_hash)?;
-        Ok(Claim::Leaf { position: take_field!(self.position), leaf_hash, content })
+        Ok(Claim::Leaf {
+            position: take_field!(self.position),
+            leaf_hash,
+            content,
+            enveloped_entry,
+        })
     }
 
     fn take_tree_claim(&mut self) -> anyhow::Result<TreeClaim> {
@@ -192,6 +204,7 @@ impl<'text> Fields<'text> {
             stream_id: take_field!(self.stream_id),
             sequence: take_field!(self.sequence),
             salt: take_field!(self.salt),
+            envelope: self.envelope.take(),
             payload,
         }))
     }

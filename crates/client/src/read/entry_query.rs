@@ -6,7 +6,9 @@ use std::time::Duration;
 use nuvale_api::{decode_hashes, proto};
 use nuvale_flow::{SaltSource, StreamQuery, get_queue_cost};
 use nuvale_types::merkle::{Frontier, RangeProof};
-use nuvale_types::{Digest, Entry, Position, StreamKey, VerifiedCertificate, VerifyError};
+use nuvale_types::{
+    Digest, Entry, EnvelopeFormat, Position, StreamKey, VerifiedCertificate, VerifyError,
+};
 
 use super::query::{PageRequest, Query, VerifiedPage};
 use crate::client::Node;
@@ -154,7 +156,9 @@ impl Node {
         let min_size = min_size.max(known.checkpoint.size);
         let base = known.get_proof_base(response.omits_consistency_proof);
         let certificate = self.verify_prefix(response.prefix, &base, min_size).await?;
-        let mut entries = verify_runs(stream, response.runs, &response.range_proof, certificate)?;
+        let format = self.client.cluster().get_envelope_format();
+        let mut entries =
+            verify_runs(stream, response.runs, &response.range_proof, certificate, format)?;
         let mut remaining = &mut entries[..];
         for group in response.groups {
             let members =
@@ -171,7 +175,7 @@ impl Node {
                     result => result?,
                 };
             let leaves = members.iter().map(|entry| (entry.position.0, &entry.leaf_hash));
-            let proof = verify_leaves(stream, leaves, &group.range_proof, certificate)?;
+            let proof = verify_leaves(stream, leaves, &group.range_proof, certificate, format)?;
             members.iter_mut().for_each(|entry| entry.proof = proof.clone());
         }
 
@@ -200,6 +204,7 @@ fn verify_runs(
     runs: Vec<proto::EntryRun>,
     range_proof: &[u8],
     certificate: VerifiedCertificate,
+    envelope_format: EnvelopeFormat,
 ) -> Result<Vec<CommittedEntry>, NodeError> {
     let mut leaves = Vec::new();
     for run in runs {
@@ -216,7 +221,7 @@ fn verify_runs(
         return Ok(Vec::new());
     }
     let hashes = leaves.iter().map(|(position, leaf_hash, _)| (*position, leaf_hash));
-    let proof = verify_leaves(stream, hashes, range_proof, certificate)?;
+    let proof = verify_leaves(stream, hashes, range_proof, certificate, envelope_format)?;
     let entries = leaves.into_iter().map(|(position, leaf_hash, entry)| CommittedEntry {
         position: Position(position),
         sequence: entry.sequence,
@@ -233,9 +238,10 @@ fn verify_leaves<'leaf>(
     leaves: impl Iterator<Item = (u64, &'leaf Digest)>,
     range_proof: &[u8],
     certificate: VerifiedCertificate,
+    envelope_format: EnvelopeFormat,
 ) -> Result<Arc<StreamProof>, NodeError> {
     let runs = leaves.map(|(position, leaf_hash)| (position, std::slice::from_ref(leaf_hash)));
     let proof = RangeProof { hashes: decode_hashes(range_proof)? };
     let tree = proof.verify(Frontier::default(), runs, certificate.checkpoint())?;
-    Ok(Arc::new(StreamProof { stream, tree, certificate }))
+    Ok(Arc::new(StreamProof { stream, tree, certificate, envelope_format }))
 }

@@ -9,7 +9,8 @@ use nuvale_flow::limits::CATCH_UP_WAIT;
 use nuvale_types::encoding::decode;
 use nuvale_types::merkle::{Frontier, RangeProof};
 use nuvale_types::{
-    ClientRole, ConfigurationRecord, Digest, Entry, Position, VerifiedCertificate, VerifyError,
+    ClientRole, ConfigurationRecord, Digest, Entry, EnvelopeFormat, Position, VerifiedCertificate,
+    VerifyError,
 };
 
 use super::query::{PageRequest, Query, VerifiedPage};
@@ -247,8 +248,11 @@ impl Node {
             )));
         }
         let is_auditor = matches!(self.client.find_role(), Some(ClientRole::Auditor(_)));
+        let format = self.client.cluster().get_envelope_format();
         let leaves = (response.leaves.into_iter().enumerate())
-            .map(|(index, leaf)| decode_leaf(Position(from.0 + index as u64), leaf, is_auditor))
+            .map(|(index, leaf)| {
+                decode_leaf(Position(from.0 + index as u64), leaf, is_auditor, format)
+            })
             .collect::<Result<Vec<_>, _>>()?;
         let mut range_proof = RangeProof::default();
         if !leaves.is_empty() {
@@ -271,12 +275,13 @@ fn decode_leaf(
     position: Position,
     leaf: proto::Leaf,
     requires_content: bool,
+    format: EnvelopeFormat,
 ) -> Result<Leaf, VerifyError> {
     let (leaf_hash, entry, configuration_record) = match leaf.content {
         Some(Content::LeafHash(hash)) if !requires_content => (decode(&hash)?, None, None),
         Some(Content::Entry(entry)) => {
             let entry = Entry::try_from(entry)?;
-            (entry.compute_leaf_hash(), Some(entry), None)
+            (entry.compute_leaf_hash(), Some(format.split_envelope(position, entry)), None)
         }
         Some(Content::ConfigurationRecord(encoded)) => {
             let record: Arc<ConfigurationRecord> = decode(&encoded)?;

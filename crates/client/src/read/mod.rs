@@ -7,6 +7,7 @@
 //! |---|---|---|---|
 //! | [`leaf_query`] | Position | [`Reader`] | The highest certificate of a quorum, or [`times`] |
 //! | [`entry_query`] | Sequence number | [`ReceiptReader`], [`MemberReader`] | [`stream_head`], or [`sequence_search`] |
+//! | [`selection_query`] | Position, with gaps | [`SelectionReader`] | As for [`leaf_query`] |
 
 mod cutoff;
 mod entry_query;
@@ -19,6 +20,8 @@ mod pager;
 mod query;
 mod receipt_reader;
 mod receipt_times;
+mod selection_query;
+mod selection_reader;
 mod sequence_search;
 mod short_pages;
 mod stream_head;
@@ -33,6 +36,7 @@ pub use self::lines::{CheckpointLine, format_leaves};
 pub use self::member_reader::MemberReader;
 pub(crate) use self::page_limit::PageByteLimit;
 pub use self::receipt_reader::ReceiptReader;
+pub use self::selection_reader::SelectionReader;
 pub(crate) use self::short_pages::is_short_page;
 pub use self::time_bound::TimeBound;
 pub use self::times::TimeRange;

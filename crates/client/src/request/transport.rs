@@ -2,10 +2,11 @@
 
 use std::time::Instant;
 
-use nuvale_api::framing::{Answer, Query};
+use nuvale_api::framing::{Answer, MAX_FRAMED_QUERY_BYTES, Query};
 use nuvale_api::proto::{
-    GetProofResponse, ListStreamsRequest, ListStreamsResponse, ReadRequest, ReadResponse,
-    ReadStreamRequest, ReadStreamResponse,
+    FindKeysRequest, FindKeysResponse, GetProofResponse, ListStreamsRequest, ListStreamsResponse,
+    ReadRequest, ReadResponse, ReadStreamRequest, ReadStreamResponse, SelectEntriesRequest,
+    SelectEntriesResponse,
 };
 use nuvale_api::resolver::{connect_to_any, resolve_address};
 use tokio::sync::OwnedSemaphorePermit;
@@ -13,6 +14,9 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::NodeError;
 use crate::client::Node;
 use crate::connection::Connection;
+
+/// The longest encoding of `FramedReadRequest::request_id`.
+const REQUEST_ID_BYTES: usize = 6;
 
 impl Node {
     /// Times a TCP handshake, which the node's kernel answers whatever its load. A failure only
@@ -71,6 +75,26 @@ impl Node {
         }
     }
 
+    pub(crate) async fn send_select_entries(
+        &mut self,
+        request: SelectEntriesRequest,
+    ) -> Result<SelectEntriesResponse, NodeError> {
+        match self.send_query(Query::SelectEntries(request)).await? {
+            Answer::SelectEntries(response) => Ok(response),
+            _ => Err(build_mismatch_error("SelectEntriesResponse")),
+        }
+    }
+
+    pub(crate) async fn send_find_keys(
+        &mut self,
+        request: FindKeysRequest,
+    ) -> Result<FindKeysResponse, NodeError> {
+        match self.send_query(Query::FindKeys(request)).await? {
+            Answer::FindKeys(response) => Ok(response),
+            _ => Err(build_mismatch_error("FindKeysResponse")),
+        }
+    }
+
     pub(crate) async fn send_proof_query(
         &mut self,
         query: Query,
@@ -83,12 +107,13 @@ impl Node {
 
     async fn send_query(&mut self, query: Query) -> Result<Answer, NodeError> {
         let (state, committee) = (&self.client.0, self.client.cluster().get_committee());
-        if let Some(node) = committee.find_node(self.id) {
+        let fits_frame = query.encoded_len() + REQUEST_ID_BYTES <= MAX_FRAMED_QUERY_BYTES;
+        if let Some(node) = committee.find_node(self.id).filter(|_| fits_frame) {
             // A read and its confirmations.
             let kept_count = 1 + committee.quorums().max_faulty;
             let (channel, timer) = state.connections.get_read_channel(node, &state.key, kept_count);
             let grpc_timer = std::mem::replace(&mut *self.active_timer.lock(), timer);
-            let result = channel.send_query(query).await;
+            let result = channel.send_query(query.clone()).await;
             *self.active_timer.lock() = grpc_timer;
             if let Some(answer) = result? {
                 return Ok(answer);
@@ -106,6 +131,12 @@ impl Node {
             }
             Query::ListStreams(request) => {
                 Answer::ListStreams(rpc.list_streams(request).await?.into_inner())
+            }
+            Query::SelectEntries(request) => {
+                Answer::SelectEntries(rpc.select_entries(request).await?.into_inner())
+            }
+            Query::FindKeys(request) => {
+                Answer::FindKeys(rpc.find_keys(request).await?.into_inner())
             }
             Query::GetConsistencyProof(request) => {
                 Answer::Proof(rpc.get_consistency_proof(request).await?.into_inner())

@@ -45,6 +45,7 @@ pub(super) struct Driver {
     refresh_time: Timestamp,
     short_page_count: u32,
     page_limit: PageByteLimit,
+    certificate_choice: CertificateChoice,
     /// The most informative failure since the last commit, for the error of a timeout.
     last_failure: Option<(NodeId, NodeError)>,
     background: JoinSet<()>,
@@ -69,6 +70,10 @@ impl Task for Driver {
         // The writer receives every entry that has expired by this time, so their outcomes stay in order.
         let start_time = read_time();
         let (arrival_time, is_closed) = self.inbox.take_entries(&mut self.arrivals);
+        if let Some(head) = self.inbox.take_next_head() {
+            self.writer.continue_from(head);
+            self.certificate_choice = CertificateChoice::Newest;
+        }
         self.writer.handle_entries(self.arrivals.drain(..), arrival_time.unwrap_or(start_time));
         self.calls.read_responses();
         while let Some((call_id, node_id, event)) = self.calls.poll_event(registry) {
@@ -131,6 +136,11 @@ impl Driver {
             writer: Writer::new(client.0.router.clone(), stream, head, writer_options, read_time()),
             signer: Signer::new(&client, stream),
             page_limit: PageByteLimit::new(&client),
+            // Only a writer with fixed numbers returns the entries of an earlier process.
+            certificate_choice: match options.first_sequence.is_some() {
+                true => CertificateChoice::Earliest,
+                false => CertificateChoice::Newest,
+            },
             client,
             stream,
             options,
@@ -195,12 +205,7 @@ impl Driver {
                 }
             }
             WriterAction::Query { call_id, query } => {
-                // Only a writer with fixed numbers returns the entries of an earlier process.
-                let choice = match self.options.first_sequence.is_some() {
-                    true => CertificateChoice::Earliest,
-                    false => CertificateChoice::Newest,
-                };
-                let max_page_bytes = self.page_limit.max_bytes;
+                let (choice, max_page_bytes) = (self.certificate_choice, self.page_limit.max_bytes);
                 self.calls.start_query(call_id, self.stream, query, choice, max_page_bytes)
             }
             WriterAction::Close { call_id } => self.calls.close_call(call_id),

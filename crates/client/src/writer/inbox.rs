@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nuvale_flow::{Backlog, QueueLimit, QueuedEntry, Timestamp, get_queue_cost};
-use nuvale_types::{NodeId, StreamKey};
+use nuvale_types::{EnvelopeFormat, NodeId, StreamHead, StreamKey};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
@@ -96,6 +96,8 @@ struct State {
     next_sequence: u64,
     /// Entries below it are repeats. It is 0 unless `max_entry_bytes` was lowered.
     committed_length: u64,
+    /// See [`Inbox::continue_from`].
+    next_head: Option<StreamHead>,
     open_chain_count: usize,
     /// Of the entries that are accepted, and wait behind a chain.
     deferred_bytes: usize,
@@ -146,6 +148,8 @@ pub(super) struct Inbox {
     on_completion: Mutex<Option<CompletionCallback>>,
     max_queued_bytes: usize,
     has_fixed_sequences: bool,
+    /// Present unless the writer accepts envelopes.
+    reserved_format: Option<EnvelopeFormat>,
 }
 
 impl Inbox {
@@ -172,6 +176,7 @@ impl Inbox {
             repeat_failure: None,
             next_sequence: options.first_sequence.unwrap_or(0),
             committed_length: 0,
+            next_head: None,
             open_chain_count: 0,
             deferred_bytes: 0,
             is_closed: false,
@@ -189,7 +194,21 @@ impl Inbox {
             timeout: client.0.options.timeout,
             max_queued_bytes: options.max_queued_bytes.max(1),
             has_fixed_sequences: options.first_sequence.is_some(),
+            reserved_format: (!options.accepts_envelopes)
+                .then(|| client.cluster().get_envelope_format()),
         }
+    }
+
+    /// See [`nuvale_flow::Writer::continue_from`].
+    pub fn continue_from(&self, head: StreamHead) {
+        let mut state = self.state.lock();
+        (state.next_head, state.next_sequence) = (Some(head), head.next_sequence);
+        (state.rejected_call_index, state.may_repeat_entries) = (u64::MAX, false);
+    }
+
+    /// Call it after [`Inbox::take_entries`]. The result applies to those entries.
+    pub fn take_next_head(&self) -> Option<StreamHead> {
+        self.has_fixed_sequences.then(|| self.state.lock().next_head.take())?
     }
 
     /// Exempts the repeats of committed entries from a lowered `max_entry_bytes`.
@@ -278,7 +297,7 @@ impl Inbox {
             let max_entry_bytes =
                 limits.get_max_bytes((state.next_sequence - first_sequence) as usize);
             if let Err(rejection) =
-                self.check_entry(&state, payload.len(), max_entry_bytes, admission, call_index)
+                self.check_entry(&state, &payload, max_entry_bytes, admission, call_index)
             {
                 state.rejected_call_index = state.rejected_call_index.min(call_index);
                 state.needs_epochs |= payload.len() > max_entry_bytes;
@@ -323,11 +342,13 @@ impl Inbox {
     fn check_entry(
         &self,
         state: &State,
-        length: usize,
+        payload: &[u8],
         max_entry_bytes: usize,
         admission: Admission,
         call_index: u64,
     ) -> Result<(), Rejection> {
+        let length = payload.len();
+        self.reserved_format.iter().try_for_each(|format| format.check_plain_payload(payload))?;
         if length == 0 {
             Err(Rejection::Empty)
         } else if let Admission::Failed { error, .. } = admission {

@@ -55,6 +55,9 @@ pub struct StreamOptions {
     pub min_group_interval: Duration,
     /// For tests: the fraction of submissions that are also sent to a second node.
     pub duplicate_fraction: f64,
+    /// Set it if every payload is a result of [`Client::encode_entry`]. It is off because the bytes of any other
+    /// payload could then choose recipients: see `journal/envelope.md`.
+    pub accepts_envelopes: bool,
     /// Receives the outcomes of [`StreamWriter::append_tagged`].
     pub on_completion: Option<CompletionCallback>,
 }
@@ -66,6 +69,7 @@ impl Default for StreamOptions {
             max_queued_bytes: 256 << 20,
             min_group_interval: Duration::from_millis(1),
             duplicate_fraction: 0.0,
+            accepts_envelopes: false,
             on_completion: None,
         }
     }
@@ -103,7 +107,7 @@ impl Client {
         self.start_writer(stream, head, is_head_confirmed, options).await
     }
 
-    async fn start_writer(
+    pub(crate) async fn start_writer(
         &self,
         stream: StreamKey,
         head: StreamHead,
@@ -169,6 +173,11 @@ impl StreamWriter {
     /// Fails only for a pinned client that reached no quorum when it opened the stream.
     pub fn first_sequence(&self) -> Result<u64, Error> {
         self.first_sequence.ok_or(Error::UnconfirmedFirstSequence)
+    }
+
+    /// See [`nuvale_flow::Writer::continue_from`].
+    pub(crate) fn continue_from(&self, head: StreamHead) {
+        self.inbox.continue_from(head);
     }
 
     /// Queues the entry at once, or rejects it if the queue is full. Dropping the result does not

@@ -4,6 +4,7 @@ mod append;
 mod audit;
 mod backpressure;
 mod cutoff;
+mod envelopes;
 mod epoch_file;
 mod freshness;
 mod mock;

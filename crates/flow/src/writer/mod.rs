@@ -145,6 +145,12 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         writer
     }
 
+    /// For a writer with fixed sequence numbers whose entries all have their outcomes. The next entries commit
+    /// directly after `head`, or else are rejected: a compare-and-swap that needs no new call.
+    pub fn continue_from(&mut self, head: StreamHead) {
+        self.machine.continue_from(head);
+    }
+
     /// Whether any entry lacks its outcome.
     pub fn is_waiting(&self) -> bool {
         self.machine.get_deadline().is_some()

@@ -244,7 +244,7 @@ fn find_role<Role: CallerRole>(served: &ServedLedger, caller: &Caller) -> Result
 
 /// The cause goes to the node's log. It names files, which are no concern of a client.
 fn convert_storage_error(error: StorageError) -> Status {
-    if matches!(error, StorageError::MissingHistory) {
+    if matches!(error, StorageError::MissingHistory | StorageError::IncompleteEnvelopeIndex) {
         return Status::unavailable(error.to_string());
     }
     tracing::warn!(%error, "cannot read the ledger");

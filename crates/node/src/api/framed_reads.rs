@@ -11,7 +11,9 @@ use foldhash::HashMap;
 use futures::future::{AbortHandle, Aborted, BoxFuture, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, SinkExt, StreamExt};
-use nuvale_api::framing::{Answer, MAX_PIPELINED_READS, MessageCodec, Query};
+use nuvale_api::framing::{
+    Answer, MAX_FRAMED_QUERY_BYTES, MAX_PIPELINED_READS, MessageCodec, Query,
+};
 use nuvale_api::proto::{FramedReadRequest, FramedReadResponse};
 use tokio_util::codec::Framed;
 use tonic::Status;
@@ -19,14 +21,12 @@ use tonic::Status;
 use super::call::{Call, ServedLedger};
 use super::connection::{Caller, ClientConnection};
 use super::idle::IdleTimer;
-use super::read;
 use super::read_pool::lower_thread_priority;
+use super::{envelopes, read};
 use crate::budget::Charge;
 use crate::threads::ConnectionThreads;
 
 const THREAD_COUNT: usize = 4;
-/// Above the longest encoding of a request.
-const MAX_REQUEST_BYTES: usize = 256;
 /// A connection lets the others of its thread run after this many requests.
 const REQUESTS_PER_TURN: usize = 64;
 /// A longer write buffer is released once it is empty.
@@ -44,7 +44,7 @@ pub async fn serve_framed_reads(
 ) -> io::Result<()> {
     connection.move_to_current_runtime()?;
     let caller = connection.caller.clone();
-    let mut frames = Framed::new(connection, MessageCodec::new(MAX_REQUEST_BYTES));
+    let mut frames = Framed::new(connection, MessageCodec::new(MAX_FRAMED_QUERY_BYTES));
     // In TLS 1.3 the client learns only from the first data that its key was accepted.
     frames.send(FramedReadResponse::default()).await?;
     let (reads, cancellations) = Default::default();
@@ -68,6 +68,10 @@ async fn answer_query(call: Call, query: Query) -> Result<Answer, Status> {
         Query::ListStreams(request) => {
             Answer::ListStreams(read::list_streams(call, request).await?)
         }
+        Query::SelectEntries(request) => {
+            Answer::SelectEntries(envelopes::select_entries(call, request).await?)
+        }
+        Query::FindKeys(request) => Answer::FindKeys(envelopes::find_keys(call, request).await?),
         Query::GetConsistencyProof(request) => {
             Answer::Proof(read::get_consistency_proof(call, request).await?)
         }

@@ -6,6 +6,7 @@ mod authentication;
 mod call;
 mod challenge;
 mod connection;
+mod envelopes;
 mod evidence;
 mod framed;
 mod framed_reads;
@@ -125,6 +126,19 @@ impl Ledger for Service {
     ) -> Reply<ListStreamsResponse> {
         let call = Call::start(&self.served, &request)?;
         Ok(Response::new(read::list_streams(call, request.into_inner()).await?))
+    }
+
+    async fn select_entries(
+        &self,
+        request: Request<SelectEntriesRequest>,
+    ) -> Reply<SelectEntriesResponse> {
+        let call = Call::start(&self.served, &request)?;
+        Ok(Response::new(envelopes::select_entries(call, request.into_inner()).await?))
+    }
+
+    async fn find_keys(&self, request: Request<FindKeysRequest>) -> Reply<FindKeysResponse> {
+        let call = Call::start(&self.served, &request)?;
+        Ok(Response::new(envelopes::find_keys(call, request.into_inner()).await?))
     }
 
     async fn find_positions(

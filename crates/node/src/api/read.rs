@@ -17,7 +17,7 @@ use tonic::Status;
 
 use super::call::{Call, Read};
 
-const MAX_PAGE_BYTES: usize = 2 << 20;
+pub(super) const MAX_PAGE_BYTES: usize = 2 << 20;
 const MAX_BLOCK_PAGE_BYTES: usize = 8 << 20;
 /// For a caller that sets no limit. It leaves room for a last block below gRPC's default of 4 MiB.
 const DEFAULT_BLOCK_PAGE_BYTES: usize = 2 << 20;
@@ -33,23 +33,23 @@ const PROOF_WAIT_MS: u32 = 200;
 
 /// The committed prefix against which a response is proved.
 #[derive(Clone)]
-struct Prefix {
-    size: u64,
-    known_size: u64,
+pub(super) struct Prefix {
+    pub size: u64,
+    pub known_size: u64,
     /// Absent if the prefix is the client's own checkpoint.
     certificate: Option<VerifiedCertificate>,
 }
 
 impl Prefix {
     /// The ledger must have `known_size` leaves.
-    fn from_newest_certificate(call: &Call, known_size: u64) -> Result<Self, Status> {
+    pub fn from_newest_certificate(call: &Call, known_size: u64) -> Result<Self, Status> {
         let certificate = (call.served.ledger.get_certificate())
             .ok_or_else(|| Status::unavailable("the node has no certificate yet"))?;
         Ok(Self { size: certificate.checkpoint().size, known_size, certificate: Some(certificate) })
     }
 
     /// Proves the prefix from size 0 if that `is_allowed` and the hashes at `known_size` are archived.
-    fn omit_archived_proof(
+    pub fn omit_archived_proof(
         &self,
         reader: LedgerReader<'_>,
         is_allowed: bool,
@@ -60,7 +60,7 @@ impl Prefix {
         Ok(Self { known_size: if omits_proof { 0 } else { self.known_size }, ..self.clone() })
     }
 
-    fn prove_prefix(
+    pub fn prove_prefix(
         &self,
         reader: LedgerReader<'_>,
     ) -> Result<Option<proto::CertifiedPrefix>, StorageError> {
@@ -72,7 +72,7 @@ impl Prefix {
         }))
     }
 
-    fn prove_runs(
+    pub fn prove_runs(
         &self,
         reader: LedgerReader<'_>,
         runs: impl Iterator<Item = Range<u64>> + Clone,
@@ -144,7 +144,7 @@ pub async fn read(call: Call, request: proto::ReadRequest) -> Result<proto::Read
 }
 
 /// C7: where an old ledger reused a member's ID, the earlier entries are another party's.
-fn get_visible_start(call: &Call) -> Position {
+pub(super) fn get_visible_start(call: &Call) -> Position {
     match call.role {
         ClientRole::Member(member_id) => {
             call.served.ledger.get_epochs().get_member_start(member_id)
@@ -153,10 +153,10 @@ fn get_visible_start(call: &Call) -> Position {
     }
 }
 
-fn authorize_member_read(call: &Call, member_id: u32) -> Result<MemberId, Status> {
+pub(super) fn authorize_member_read(call: &Call, member_id: u32) -> Result<MemberId, Status> {
     call.require(
         Call::may_read(call.role, MemberId(member_id)),
-        "only the member and auditors may read its streams",
+        "only the member and auditors may read its entries",
     )?;
     Ok(MemberId(member_id))
 }
@@ -291,7 +291,7 @@ fn certify_entries(
     Ok(groups)
 }
 
-fn group_runs(entries: &[(Position, Entry)]) -> Vec<proto::EntryRun> {
+pub(super) fn group_runs(entries: &[(Position, Entry)]) -> Vec<proto::EntryRun> {
     let runs = entries.chunk_by(|(left, _), (right, _)| left.next() == *right);
     let convert_run = |run: &[(Position, Entry)]| proto::EntryRun {
         first_position: run[0].0.0,

@@ -13,6 +13,7 @@ mod derived_snapshot;
 mod destroyed_blocks;
 mod durable_size;
 mod entries;
+mod envelope_index;
 mod gap_repair;
 mod history;
 mod holdings;
@@ -55,6 +56,8 @@ pub use certificates::CertifiedGroup;
 pub use challenge::SampledAnswer;
 use durable_size::DurableSize;
 pub use entries::Leaf;
+pub use envelope_index::EntrySelector;
+use envelope_index::{EnvelopeIndex, KeyWindow};
 pub(crate) use history::History;
 pub use history::HistoryStatus;
 pub use holdings::{Holding, HoldingRange, Holdings};
@@ -102,6 +105,9 @@ pub struct Ledger {
     /// By epoch and height.
     header_cache: Arc<Cache<(Epoch, u64), Header>>,
     times: LedgerTimes,
+    /// Unused in a part of the history, like `key_window`.
+    envelopes: EnvelopeIndex,
+    key_window: KeyWindow,
     recent_batches: RwLock<RecentBatches>,
     damaged_blocks: Mutex<BTreeSet<(Epoch, Height)>>,
     damaged_pages: Mutex<BTreeSet<(TableId, u64)>>,
@@ -148,6 +154,8 @@ impl Ledger {
             log,
             history,
             durable_size: Mutex::new(DurableSize::new(index.size())),
+            envelopes: EnvelopeIndex::new(index.size(), index.epochs.get_envelope_format()),
+            key_window: KeyWindow::default(),
             index: RwLock::new(index),
             files,
             snapshot_bounds: Mutex::new(snapshot_bounds),

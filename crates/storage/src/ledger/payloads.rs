@@ -114,6 +114,7 @@ fn decode_entries(
             stream_id: stream.stream_id,
             sequence,
             salt: salt.derive_entry_salt(sequence),
+            envelope: None,
             payload: Bytes::copy_from_slice(payload),
         }
     }))

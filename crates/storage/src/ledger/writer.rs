@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use super::Ledger;
 use super::archiver::{ArchivedPart, start_archiver};
+use super::envelope_index::EnvelopeIndexer;
 use super::pending_snapshots::PendingSnapshots;
 use super::repairer::start_repairer;
 use super::scrubber::{start_archive_scrubbers, start_scrubbers};
@@ -46,6 +47,7 @@ pub struct LedgerWriter {
     _repairer: Option<Worker<Infallible>>,
     _splitter: Option<Worker<Infallible>>,
     _time_indexer: Option<Worker<Infallible>>,
+    envelope_indexer: Option<EnvelopeIndexer>,
     is_archiving: bool,
     /// Set until [`LedgerWriter::start_archive_threads`].
     archived_part: Option<ArchivedPart>,
@@ -98,6 +100,9 @@ impl LedgerWriter {
                     start_time_indexer(ledger.clone(), &state, options.time_index_save_interval)
                 })
                 .transpose()?,
+            envelope_indexer: (role == StoreRole::Current)
+                .then(|| EnvelopeIndexer::start(ledger.clone(), options.time_index_save_interval))
+                .transpose()?,
             role,
             replay_segment,
             ledger,
@@ -139,6 +144,7 @@ impl LedgerWriter {
             self.retain_batches(commit, &extents);
             self.ledger.record_commit_times(commit, &self.state);
         }
+        self.envelope_indexer.iter().for_each(|it| it.queue_commit(commit, &self.state));
         let mut index = self.ledger.index.write();
         index.apply_commit(commit, &extents, &self.state);
         let is_flush_due = index.is_flush_due();

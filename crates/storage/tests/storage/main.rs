@@ -7,6 +7,7 @@ mod damage;
 mod derived_snapshots;
 mod directory;
 mod disk_faults;
+mod envelopes;
 mod epoch_end;
 mod failed_writes;
 mod faulty_store;

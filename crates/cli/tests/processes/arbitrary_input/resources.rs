@@ -186,7 +186,7 @@ async fn waiting_framed_reads_are_charged_and_refused_above_the_share() {
     let query = Some(Query::Read(ReadRequest { freshness, ..Default::default() }));
     let mut frames = BytesMut::new();
     for request_id in 0..MAX_PIPELINED_READS as u32 {
-        encode_frame(&FramedReadRequest { request_id, query }, &mut frames).unwrap();
+        encode_frame(&FramedReadRequest { request_id, query: query.clone() }, &mut frames).unwrap();
     }
     let mut streams =
         join_all((0..50).map(|_| connect_as_member(&cluster, FRAMED_READ_PROTOCOL))).await;

@@ -116,7 +116,7 @@ impl MockLedger {
         encode_hashes(&proof.hashes)
     }
 
-    fn certify_prefix(
+    pub fn certify_prefix(
         &self,
         freshness: Option<proto::Freshness>,
     ) -> Option<proto::CertifiedPrefix> {

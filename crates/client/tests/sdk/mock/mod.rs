@@ -1,5 +1,6 @@
 //! Four nodes that serve one in-memory ledger, without consensus.
 
+mod envelopes;
 mod ledger;
 mod link;
 mod service;
@@ -54,6 +55,12 @@ pub enum Behavior {
     /// Ignores `with_earliest_certificates`.
     PostdateReceipts,
     IgnoreEvidenceRequests,
+    /// Selects the entries at these positions exactly if they do not match.
+    InvertSelection(Vec<u64>),
+    /// Claims that every idempotency key is absent.
+    HideKeys,
+    /// Looks up keys in the shortest prefix of their stream that the request allows.
+    OutdateKeys,
     /// Lists this evidence without checking it.
     ListEvidence(Box<Evidence>),
     /// Sends one leaf or entry per page.

@@ -240,6 +240,27 @@ impl Ledger for MockService {
     }
 
     /// Every block has the time 0. A corrupt node omits the last leaf.
+    async fn select_entries(
+        &self,
+        request: Request<SelectEntriesRequest>,
+    ) -> Answer<SelectEntriesResponse> {
+        let request = request.into_inner();
+        self.wait_for_size(request.freshness).await?;
+        let behavior = self.get_behavior();
+        let is_selected = |position, is_match: bool| {
+            is_match != matches!(&behavior, Behavior::InvertSelection(it) if it.contains(&position))
+        };
+        Ok(Response::new(self.get_ledger()?.lock().select_entries(request, is_selected)))
+    }
+
+    async fn find_keys(&self, request: Request<FindKeysRequest>) -> Answer<FindKeysResponse> {
+        let mut request = request.into_inner();
+        request.is_length_exact |= matches!(self.get_behavior(), Behavior::OutdateKeys);
+        let mut response = self.get_ledger()?.lock().find_keys(request);
+        response.matches.retain(|_| !matches!(self.get_behavior(), Behavior::HideKeys));
+        Ok(Response::new(response))
+    }
+
     async fn find_positions(
         &self,
         request: Request<FindPositionsRequest>,

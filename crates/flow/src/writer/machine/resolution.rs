@@ -91,7 +91,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             return;
         }
         let QueuedEntry { payload, recipient, .. } = self.pop_entry();
-        if payload == conflicting.payload {
+        if payload == conflicting.payload && !self.is_conditional {
             self.commit_entry(recipient, conflicting);
             self.lookup = Some(Lookup::EntriesFromHead);
         } else {
@@ -180,7 +180,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         }
     }
 
-    fn discard_submissions(&mut self) {
+    pub(super) fn discard_submissions(&mut self) {
         self.in_flight.clear();
         self.sent_count = 0;
     }
@@ -195,7 +195,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         entry
     }
 
-    fn remove_entries(&mut self, count: usize) {
+    pub(super) fn remove_entries(&mut self, count: usize) {
         for _ in 0..count {
             self.pop_entry();
         }

@@ -1,0 +1,107 @@
+//! Appends at most once per idempotency key, across crashes, processes and machines.
+//!
+//! All of a member's keys are on one stream, and a submission commits only directly after the head that it
+//! names. In each [`rounds`] step, `max_faulty + 1` nodes state which keys the stream has up to one head
+//! ([`lookup`]), and the other entries are signed on that head. If any entry has intervened, they fail, and
+//! are looked up again. So a key commits only directly after a prefix of the stream that lacks it.
+
+mod lookup;
+mod repeats;
+mod rounds;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use nuvale_types::envelope::{KEYED_STREAM_ID, KeyDigest};
+use nuvale_types::{Envelope, EnvelopeError, StreamKey};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, timeout_at};
+
+pub use self::repeats::KeyedEntry;
+use self::repeats::KeyedRequest;
+use self::rounds::Rounds;
+use crate::{AppendError, Client, Error, Rejection};
+
+/// The limit for entries without an outcome, each with [`ENTRY_OVERHEAD_BYTES`].
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+const ENTRY_OVERHEAD_BYTES: usize = 256;
+
+/// Resolves to the outcome of one append, at the latest after the client's timeout.
+pub type PendingKeyedAppend = BoxFuture<'static, Result<KeyedEntry, AppendError>>;
+
+/// Appends entries with idempotency keys. After any failure, it is safe to append the same entry again, here
+/// or in another process, for at least 7 days. Entries are independent: one may fail while later ones commit.
+///
+/// Clones share their submissions. Separate writers of one member take turns, so use one per process.
+#[derive(Clone)]
+pub struct KeyedWriter {
+    client: Client,
+    stream: StreamKey,
+    /// `budget` bounds the queue.
+    requests: mpsc::UnboundedSender<KeyedRequest>,
+    budget: Arc<Semaphore>,
+}
+
+impl Client {
+    /// Members only. The writer needs the current runtime to keep running.
+    pub async fn open_keyed_writer(&self) -> Result<KeyedWriter, Error> {
+        let stream =
+            StreamKey { member_id: self.get_member_id().await?, stream_id: KEYED_STREAM_ID };
+        let (requests, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(Rounds::new(self.clone(), stream).run(receiver));
+        let budget = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
+        Ok(KeyedWriter { client: self.clone(), stream, requests, budget })
+    }
+}
+
+impl KeyedWriter {
+    /// Appends the entry, unless its key is committed. It then returns the original entry if the payload and the
+    /// envelope are equal, and otherwise fails with [`Rejection::KeyConflict`].
+    pub async fn append(
+        &self,
+        envelope: &Envelope,
+        payload: &[u8],
+    ) -> Result<KeyedEntry, AppendError> {
+        self.append_when_ready(envelope, payload).await.await
+    }
+
+    /// Like [`KeyedWriter::append`], and returns once the entry is queued. Dropping the result does not cancel it.
+    pub async fn append_when_ready(
+        &self,
+        envelope: &Envelope,
+        payload: &[u8],
+    ) -> PendingKeyedAppend {
+        match self.encode_entry(envelope, payload).await {
+            Ok((digest, stored)) => self.queue_entry(digest, stored).await,
+            Err(rejection) => ready(Err(rejection.into())).boxed(),
+        }
+    }
+
+    async fn encode_entry(
+        &self,
+        envelope: &Envelope,
+        payload: &[u8],
+    ) -> Result<(KeyDigest, Bytes), Rejection> {
+        let key = envelope.idempotency_key.as_ref().ok_or(EnvelopeError::WrongWriter)?;
+        let stored = self.client.prepend_envelope(envelope, payload).await?;
+        Ok((KeyDigest::compute(self.stream.member_id, key), stored))
+    }
+
+    async fn queue_entry(&self, digest: KeyDigest, stored: Bytes) -> PendingKeyedAppend {
+        let cost = (stored.len() + ENTRY_OVERHEAD_BYTES).min(MAX_QUEUED_BYTES) as u32;
+        let _permit =
+            self.budget.clone().acquire_many_owned(cost).await.expect("the budget stays open");
+        let (timeout, (reply, outcome)) = (self.client.0.options.timeout, oneshot::channel());
+        let deadline = Instant::now() + timeout;
+        // A failure drops `reply`.
+        self.requests.send(KeyedRequest { digest, stored, deadline, reply, _permit }).ok();
+        let convert_outcome = move |outcome| match outcome {
+            Ok(Ok(outcome)) => outcome,
+            Ok(Err(_)) if Instant::now() < deadline => Err(AppendError::Unknown(Error::Shutdown)),
+            _ => Err(AppendError::Unknown(Error::KeyedTimeout(timeout))),
+        };
+        timeout_at(deadline, outcome).map(convert_outcome).boxed()
+    }
+}

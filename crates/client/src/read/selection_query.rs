@@ -1,0 +1,214 @@
+//! Reads the entries of a range of positions that have a recipient or a reference.
+
+use std::ops::Range;
+
+use nuvale_api::decode_hashes;
+use nuvale_api::proto::{self, select_entries_request::Selector};
+use nuvale_flow::get_queue_cost;
+use nuvale_types::merkle::{Frontier, RangeProof, prove_inclusion};
+use nuvale_types::{ClientRole, Entry, MemberId, NodeId, Position, Receipt};
+
+use super::query::{PageRequest, Query, VerifiedPage};
+use super::times::require_size;
+use crate::client::Node;
+use crate::{Client, Error, NodeError, TrustedCheckpoint};
+
+/// **Completeness.** A page proves that its entries match, and have distinct positions in its range. Of its
+/// node and `max_faulty` others one is honest, and none counts more entries in that range.
+#[derive(Clone)]
+pub(super) struct SelectionQuery {
+    pub selector: Selector,
+    /// The ledger is known to have this size.
+    pub min_size: u64,
+    /// Whether the node holds the request until an entry matches.
+    pub awaits_entry: bool,
+}
+
+pub(super) struct SelectedPage {
+    pub receipts: Vec<Receipt>,
+    /// The page has every matching entry from the request's start up to this position.
+    pub end_position: u64,
+    /// Whether that is the end of the node's ledger.
+    pub is_at_tip: bool,
+}
+
+impl SelectionQuery {
+    /// An entry that the nodes would not count must not make up for an omitted one.
+    fn matches_entry(&self, role: Option<ClientRole>, entry: &Entry) -> bool {
+        entry.get_envelope().is_some_and(|fields| match (&self.selector, role) {
+            (Selector::RecipientId(id), _) => fields.has_recipient(MemberId(*id)),
+            (Selector::Reference(reference), Some(ClientRole::Member(id))) => {
+                fields.reference == Some(reference)
+                    && (entry.member_id == id || fields.has_recipient(id))
+            }
+            (Selector::Reference(reference), _) => fields.reference == Some(reference),
+        })
+    }
+
+    async fn fetch_count(
+        &self,
+        mut node: Node,
+        positions: Range<u64>,
+        max_count: u64,
+    ) -> Result<u64, NodeError> {
+        let request = proto::SelectEntriesRequest {
+            freshness: require_size(positions.end),
+            selector: Some(self.selector.clone()),
+            from_position: positions.start,
+            until_position: positions.end,
+            max_count,
+            requests_count: true,
+            ..Default::default()
+        };
+        Ok(node.send_select_entries(request).await?.count)
+    }
+
+    /// Whether `positions` have no more than `entry_count` matching entries, as `origin` claims.
+    async fn confirm_count(
+        &self,
+        client: &Client,
+        origin: NodeId,
+        positions: Range<u64>,
+        entry_count: u64,
+    ) -> Result<bool, Error> {
+        let fetch_count = |node| self.fetch_count(node, positions.clone(), entry_count + 1);
+        let mut is_disputed = false;
+        client
+            .confirm_with_other_nodes(origin, fetch_count, |_, count| {
+                is_disputed |= count > entry_count
+            })
+            .await?;
+        Ok(!is_disputed || Box::pin(client.ask_until_agreement(fetch_count)).await? <= entry_count)
+    }
+}
+
+impl Query for SelectionQuery {
+    type Response = proto::SelectEntriesResponse;
+    type Page = SelectedPage;
+
+    async fn prepare_request(&self, _: &Client, _: PageRequest) -> Result<(), Error> {
+        Ok(())
+    }
+
+    async fn fetch_response(
+        &self,
+        node: &mut Node,
+        known: &TrustedCheckpoint,
+        request: PageRequest,
+    ) -> Result<Self::Response, NodeError> {
+        let freshness = node.build_freshness(known, self.get_min_size());
+        let request = proto::SelectEntriesRequest {
+            freshness: Some(proto::Freshness { min_size: self.min_size, ..freshness }),
+            selector: Some(self.selector.clone()),
+            from_position: request.start,
+            until_position: request.range_end,
+            max_count: request.max_count,
+            requests_count: false,
+            awaits_entry: self.awaits_entry,
+            accepts_omitted_proof: known.can_link_later(),
+        };
+        node.send_select_entries(request).await
+    }
+
+    async fn verify_page(
+        &self,
+        node: &mut Node,
+        known: &TrustedCheckpoint,
+        request: PageRequest,
+        response: Self::Response,
+    ) -> Result<SelectedPage, NodeError> {
+        let base = known.get_proof_base(response.omits_consistency_proof);
+        let min_size = self.min_size.max(known.checkpoint.size);
+        let certificate = node.verify_prefix(response.prefix, &base, min_size).await?;
+        let (checkpoint, end_position) = (certificate.checkpoint(), response.end_position);
+        let (format, role) = (node.client.cluster().get_envelope_format(), node.client.find_role());
+        let (mut leaves, mut unread) = (Vec::new(), request.start..end_position);
+        for run in response.runs {
+            for (index, entry) in run.entries.into_iter().enumerate() {
+                let position = Position(run.first_position.saturating_add(index as u64));
+                let entry = Entry::try_from(entry)?;
+                let (leaf_hash, entry) =
+                    (entry.compute_leaf_hash(), format.split_envelope(position, entry));
+                if !unread.contains(&position.0) || !self.matches_entry(role, &entry) {
+                    return Err(NodeError::from_violation(format!(
+                        "the entry at position {position} was not requested"
+                    )));
+                }
+                unread.start = position.0 + 1;
+                leaves.push((position, leaf_hash, entry));
+            }
+        }
+        let available_end = request.range_end.min(checkpoint.size);
+        let ends_at_last_entry =
+            !leaves.is_empty() && unread.is_empty() && end_position < available_end;
+        if !(end_position == available_end || ends_at_last_entry)
+            || leaves.len() as u64 > request.max_count
+        {
+            return Err(NodeError::from_violation(format!(
+                "the page has {} entries and end_position {end_position}, expected up to {} and {available_end}",
+                leaves.len(),
+                request.max_count
+            )));
+        }
+        let mut receipts = Vec::with_capacity(leaves.len());
+        if !leaves.is_empty() {
+            let runs =
+                leaves.iter().map(|(position, hash, _)| (position.0, std::slice::from_ref(hash)));
+            let proof = RangeProof { hashes: decode_hashes(&response.range_proof)? };
+            let tree = proof.verify(Frontier::default(), runs, checkpoint)?;
+            receipts.extend(leaves.into_iter().map(|(position, _, entry)| {
+                Receipt {
+                    position,
+                    entry,
+                    inclusion_proof: prove_inclusion(&tree, position.0, checkpoint.size)
+                        .expect("the verified tree holds the entry's path"),
+                    certificate: certificate.as_shared().clone(),
+                }
+            }));
+        }
+        let is_at_tip = end_position == checkpoint.size;
+        Ok(SelectedPage { receipts, end_position: end_position.max(request.start), is_at_tip })
+    }
+
+    /// Replaces a page that omits an entry with one that covers no position.
+    async fn check_completeness(
+        &self,
+        client: &Client,
+        request: PageRequest,
+        verified: VerifiedPage<SelectedPage>,
+    ) -> Result<SelectedPage, Error> {
+        let VerifiedPage { page, origin, .. } = verified;
+        if self.awaits_entry {
+            client.start_lag_check(origin);
+        }
+        let (positions, entry_count) =
+            (request.start..page.end_position, page.receipts.len() as u64);
+        // A page with every position of its range needs no confirmation.
+        if positions.end - positions.start == entry_count
+            || self.confirm_count(client, origin, positions.clone(), entry_count).await?
+        {
+            return Ok(page);
+        }
+        let error = NodeError::from_violation(format!(
+            "the page omits an entry of positions {positions:?}"
+        ));
+        tracing::warn!(node_id = %origin, %error);
+        client.record_failure(origin, &error);
+        match client.is_pinned() {
+            true => Err(client.build_timeout_error(origin, error)),
+            false => Ok(SelectedPage {
+                receipts: Vec::new(),
+                end_position: request.start,
+                is_at_tip: false,
+            }),
+        }
+    }
+
+    fn iter_item_costs(page: &SelectedPage) -> impl ExactSizeIterator<Item = usize> {
+        page.receipts.iter().map(|receipt| get_queue_cost(&receipt.entry.payload))
+    }
+
+    fn get_min_size(&self) -> u64 {
+        if self.awaits_entry { u64::MAX } else { self.min_size }
+    }
+}

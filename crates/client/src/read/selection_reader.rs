@@ -1,0 +1,145 @@
+//! Reads a member's inbox, or the entries with one reference.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::{Duration, SystemTime};
+
+use nuvale_api::proto::select_entries_request::Selector;
+use nuvale_types::envelope::check_label;
+use nuvale_types::limits::MAX_READ_LEAVES;
+use nuvale_types::{MemberId, Position, Receipt};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::query::PageRequest;
+use super::selection_query::SelectionQuery;
+use super::times::TimeRange;
+use crate::{Client, Error};
+
+/// A follower that has caught up starts a request at most this often. Each costs `max_faulty + 1` answers.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(8);
+
+impl Client {
+    /// Reads the receipts of the entries within `times` that name `member_id` as a recipient, from
+    /// `from_position` on. They include every entry that was acknowledged before the first page. A member
+    /// reads its own inbox, and an auditor any.
+    pub fn read_inbox(
+        &self,
+        member_id: MemberId,
+        from_position: Position,
+        times: TimeRange,
+    ) -> SelectionReader {
+        SelectionReader::new(self, Selector::RecipientId(member_id.0), from_position, times)
+    }
+
+    /// Like [`Client::read_inbox`], and then waits for further entries, without an end.
+    pub fn follow_inbox(
+        &self,
+        member_id: MemberId,
+        from_position: Position,
+        since: Option<SystemTime>,
+    ) -> SelectionReader {
+        let reader = self.read_inbox(member_id, from_position, TimeRange { since, until: None });
+        SelectionReader { is_following: true, ..reader }
+    }
+
+    /// Like [`Client::read_inbox`], for the entries with exactly `reference`. A member finds those that it has
+    /// sent or received, and an auditor all.
+    pub fn find_by_reference(&self, reference: &str, times: TimeRange) -> SelectionReader {
+        SelectionReader::new(self, Selector::Reference(reference.into()), Position(0), times)
+    }
+}
+
+/// Returns receipts in the order of their positions. No `max_faulty` nodes can make it omit one.
+pub struct SelectionReader {
+    client: Client,
+    selector: Selector,
+    from_position: Position,
+    times: TimeRange,
+    is_following: bool,
+    /// What remains to be read. Absent before the first page.
+    ranges: Option<VecDeque<Range<u64>>>,
+    next_request_time: Option<Instant>,
+}
+
+impl SelectionReader {
+    fn new(client: &Client, selector: Selector, from_position: Position, times: TimeRange) -> Self {
+        let client = client.clone();
+        Self {
+            client,
+            selector,
+            from_position,
+            times,
+            is_following: false,
+            ranges: None,
+            next_request_time: None,
+        }
+    }
+
+    async fn find_ranges(&self) -> Result<VecDeque<Range<u64>>, Error> {
+        let client = &self.client;
+        match &self.selector {
+            Selector::RecipientId(id) => client.check_member(MemberId(*id)).await?,
+            Selector::Reference(reference) => check_label("reference", reference)?,
+        }
+        // The check of a page depends on the role.
+        client.get_role().await?;
+        let ranges = match (self.is_following, self.times.since) {
+            (false, _) => client.find_positions(self.times).await?,
+            (true, None) => Vec::from_iter(Some(0..u64::MAX)),
+            (true, Some(since)) => {
+                sleep(since.duration_since(SystemTime::now()).unwrap_or_default()).await;
+                let cutoff = client.prove_cutoff(since).await?.cutoff;
+                Vec::from_iter(Some(cutoff.checkpoint.size..u64::MAX))
+            }
+        };
+        let start = self.from_position.max(client.get_visible_start()).0;
+        Ok(ranges.into_iter().map(|range| range.start.max(start)..range.end).collect())
+    }
+
+    /// Returns up to `max_count` receipts, and none after the last. After an error or a cancellation, the next
+    /// call continues at the same entry. A new reader continues from the last receipt's position plus 1.
+    pub async fn next_page(&mut self, max_count: u64) -> Result<Vec<Receipt>, Error> {
+        let ranges = match self.ranges {
+            Some(ref mut ranges) => ranges,
+            None => self.ranges.insert(Box::pin(self.find_ranges()).await?),
+        };
+        let mut stalled_since = None;
+        while let Some(range) = ranges.front_mut().filter(|_| max_count > 0) {
+            if Range::is_empty(range) {
+                ranges.pop_front();
+                continue;
+            }
+            if let Some(time) = self.next_request_time.take() {
+                sleep_until(time).await;
+            }
+            let max_count = max_count.min(MAX_READ_LEAVES);
+            let (request, started_at) = (
+                PageRequest { start: range.start, max_count, range_end: range.end },
+                Instant::now(),
+            );
+            let min_size = if self.is_following { 0 } else { range.end };
+            let query =
+                SelectionQuery { selector: self.selector.clone(), min_size, awaits_entry: false };
+            let page = match self.is_following {
+                true => {
+                    let long_poll = SelectionQuery { awaits_entry: true, ..query.clone() };
+                    self.client.poll_page(&long_poll, &query, request).await?
+                }
+                false => self.client.read_page(&query, request).await?,
+            };
+            if page.is_at_tip || page.end_position > range.start {
+                stalled_since = None;
+            } else if stalled_since.get_or_insert(started_at).elapsed()
+                > self.client.0.options.timeout
+            {
+                return Err(Error::NoAgreement);
+            }
+            range.start = page.end_position;
+            self.next_request_time = page.is_at_tip.then_some(started_at + FOLLOW_INTERVAL);
+            if !page.receipts.is_empty() {
+                return Ok(page.receipts);
+            }
+        }
+        Ok(Vec::new())
+    }
+}

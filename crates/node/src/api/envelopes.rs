@@ -1,0 +1,223 @@
+//! The methods that search by envelope. Every honest node gives the same answer about one range.
+
+use std::time::Duration;
+
+use nuvale_api::encode_hashes;
+use nuvale_api::proto::{self, select_entries_request::Selector};
+use nuvale_storage::{EntrySelector, LedgerReader};
+use nuvale_types::envelope::{KEYED_STREAM_ID, KeyDigest, MAX_LOOKUP_KEYS};
+use nuvale_types::limits::MAX_READ_LEAVES;
+use nuvale_types::{ClientRole, Position, StreamHead, StreamKey};
+use tokio::time::{Instant, sleep, timeout_at};
+use tonic::Status;
+
+use super::call::{Call, get_wait};
+use super::read::{MAX_PAGE_BYTES, Prefix, authorize_member_read, get_visible_start, group_runs};
+
+/// A waiting call searches at most this often, so that a busy ledger does not wake it for each commit.
+const POLL_INTERVAL: Duration = Duration::from_millis(4);
+/// A search for more entries or keys runs in the read pool, even if it is in memory.
+const MAX_BRIEF_COUNT: u64 = 64;
+/// What a response takes per key, and per proof.
+const KEY_MATCH_BYTES: usize = 16;
+const MAX_PROOF_BYTES: usize = 4 << 10;
+
+fn authorize_selector(call: &Call, selector: Option<Selector>) -> Result<EntrySelector, Status> {
+    match selector.ok_or_else(|| Status::invalid_argument("the request has no selector"))? {
+        Selector::RecipientId(id) => authorize_member_read(call, id).map(EntrySelector::Recipient),
+        Selector::Reference(reference) => match call.role {
+            ClientRole::Member(id) => Ok(EntrySelector::Reference { reference, party: Some(id) }),
+            ClientRole::Auditor(_) => Ok(EntrySelector::Reference { reference, party: None }),
+            ClientRole::Operator(_) => {
+                Err(Status::permission_denied("only members and auditors may search entries"))
+            }
+        },
+    }
+}
+
+async fn count_entries(
+    call: &Call,
+    selector: &EntrySelector,
+    positions: std::ops::Range<u64>,
+    max_count: u64,
+) -> Result<u64, Status> {
+    let selector = selector.clone();
+    let count = move |reader: LedgerReader<'_>| {
+        reader.count_selected_entries(&selector, positions.clone(), max_count)
+    };
+    match max_count <= MAX_BRIEF_COUNT + 1 {
+        true => call.read_briefly(0, count).await,
+        false => call.read_ledger(0, count).await,
+    }
+}
+
+/// Returns once an entry from `start` on matches, the ledger has `end` leaves, or `deadline` has passed.
+async fn wait_for_entry(
+    call: &Call,
+    selector: &EntrySelector,
+    (mut start, end): (u64, u64),
+    deadline: Instant,
+) -> Result<(), Status> {
+    let committed_size = &call.served.committed_size;
+    while timeout_at(deadline, committed_size.wait_for_size(start.saturating_add(1).min(end)))
+        .await
+        .is_ok()
+    {
+        let size = committed_size.get_size();
+        if size >= end
+            || count_entries(call, selector, start..size, 1).await? > 0
+            || Instant::now() >= deadline
+        {
+            break;
+        }
+        start = size;
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+pub async fn select_entries(
+    call: Call,
+    request: proto::SelectEntriesRequest,
+) -> Result<proto::SelectEntriesResponse, Status> {
+    let proto::SelectEntriesRequest { from_position, until_position, max_count, .. } = request;
+    let selector = authorize_selector(&call, request.selector)?;
+    let freshness = request.freshness.unwrap_or_default();
+    let deadline = Instant::now() + get_wait(freshness);
+    let start = from_position.max(get_visible_start(&call).0);
+    if request.requests_count {
+        call.wait_for_size(proto::Freshness { min_size: until_position, ..freshness }).await?;
+        let positions = start.min(until_position)..until_position;
+        let count = count_entries(&call, &selector, positions, max_count).await?;
+        return Ok(proto::SelectEntriesResponse { count, ..Default::default() });
+    }
+    call.wait_for_size(freshness).await?;
+    if request.awaits_entry {
+        wait_for_entry(&call, &selector, (start, until_position), deadline).await?;
+    }
+    let prefix = Prefix::from_newest_certificate(&call, freshness.known_size)?;
+    let end = until_position.min(prefix.size);
+    let positions = start.min(end)..end;
+    let max_count = max_count.clamp(1, MAX_READ_LEAVES);
+    let brief_count =
+        count_entries(&call, &selector, positions.clone(), max_count.min(MAX_BRIEF_COUNT + 1))
+            .await?;
+    let is_brief = brief_count <= MAX_BRIEF_COUNT;
+    let max_entry_bytes =
+        call.served.membership.get_committee().configuration().limits.max_entry_bytes;
+    let page_bytes = call.limit_page_bytes(match is_brief {
+        true => MAX_PAGE_BYTES.min(brief_count as usize * max_entry_bytes as usize),
+        false => MAX_PAGE_BYTES,
+    });
+    let read = move |reader: LedgerReader<'_>| {
+        let (entries, end_position) = match brief_count {
+            0 => (Vec::new(), end),
+            _ => reader.select_entries(
+                &selector,
+                positions.clone(),
+                max_count as usize,
+                page_bytes,
+            )?,
+        };
+        let runs = group_runs(&entries);
+        let run_positions = runs
+            .iter()
+            .map(|run| run.first_position..run.first_position + run.entries.len() as u64);
+        let prefix = prefix.omit_archived_proof(reader, request.accepts_omitted_proof)?;
+        Ok(proto::SelectEntriesResponse {
+            omits_consistency_proof: prefix.known_size != freshness.known_size,
+            prefix: prefix.prove_prefix(reader)?,
+            range_proof: prefix.prove_runs(reader, run_positions)?,
+            runs,
+            end_position,
+            count: 0,
+        })
+    };
+    match is_brief {
+        true => call.read_briefly(page_bytes + MAX_PROOF_BYTES, read).await,
+        false => call.read_ledger(page_bytes + MAX_PROOF_BYTES, read).await,
+    }
+}
+
+/// Returns the head, and a size of the ledger that includes it.
+async fn wait_for_stream_length(
+    call: &Call,
+    stream: StreamKey,
+    length: u64,
+    wait: Duration,
+) -> (StreamHead, u64) {
+    let (ledger, deadline) = (&call.served.ledger, Instant::now() + wait);
+    loop {
+        let earlier_size = call.served.committed_size.get_size();
+        let head = ledger.get_stream_head(stream);
+        if head.next_sequence >= length
+            || Instant::now() >= deadline
+            || timeout_at(deadline, call.served.committed_size.wait_for_size(earlier_size + 1))
+                .await
+                .is_err()
+        {
+            return (head, ledger.get_certificate().map_or(0, |it| it.checkpoint().size));
+        }
+    }
+}
+
+pub async fn find_keys(
+    call: Call,
+    request: proto::FindKeysRequest,
+) -> Result<proto::FindKeysResponse, Status> {
+    let ClientRole::Member(member_id) = call.role else {
+        return Err(Status::permission_denied("only a member has idempotency keys"));
+    };
+    let digests = match request.key_digests.as_chunks() {
+        (digests, []) if digests.len() <= MAX_LOOKUP_KEYS => {
+            Vec::from_iter(digests.iter().copied().map(KeyDigest))
+        }
+        _ => {
+            return Err(Status::invalid_argument(format!(
+                "key_digests must be up to {MAX_LOOKUP_KEYS} values of 16 bytes"
+            )));
+        }
+    };
+    let (stream, length) =
+        (StreamKey { member_id, stream_id: KEYED_STREAM_ID }, request.min_length);
+    let wait = get_wait(proto::Freshness { wait_ms: request.wait_ms, ..Default::default() });
+    let (newest_head, size) = wait_for_stream_length(&call, stream, length, wait).await;
+    let (Position(start), key_count) = (get_visible_start(&call), digests.len());
+    let is_exact = request.is_length_exact;
+    let read = move |reader: LedgerReader<'_>| {
+        let head = match is_exact && length < newest_head.next_sequence {
+            true => read_earlier_head(reader, stream, length, size)?,
+            false => newest_head,
+        };
+        let sequences = reader.find_keys(member_id, &digests, start.min(size)..size)?;
+        let matches = (0..).zip(sequences).filter_map(|(key_index, sequence)| {
+            Some(proto::KeyMatch {
+                key_index,
+                sequence: sequence.filter(|it| *it < head.next_sequence)?,
+            })
+        });
+        let StreamHead { next_sequence, last_leaf_hash } = head;
+        let head = Some(proto::StreamHead {
+            next_sequence,
+            last_leaf_hash: encode_hashes(&[last_leaf_hash]),
+        });
+        Ok(proto::FindKeysResponse { head, matches: matches.collect() })
+    };
+    match key_count as u64 <= MAX_BRIEF_COUNT {
+        true => call.read_briefly(key_count * KEY_MATCH_BYTES, read).await,
+        false => call.read_ledger(key_count * KEY_MATCH_BYTES, read).await,
+    }
+}
+
+/// The head that `stream` had at `length` entries, which are among the first `size` leaves.
+fn read_earlier_head(
+    reader: LedgerReader<'_>,
+    stream: StreamKey,
+    length: u64,
+    size: u64,
+) -> Result<StreamHead, nuvale_storage::StorageError> {
+    let Some(sequence) = length.checked_sub(1) else { return Ok(StreamHead::EMPTY) };
+    let entry = reader.read_stream(stream, Some(sequence), 1, 0, size)?.pop();
+    let (_, entry) = entry.ok_or(nuvale_storage::StorageError::MissingHistory)?;
+    Ok(StreamHead { next_sequence: length, last_leaf_hash: entry.compute_leaf_hash() })
+}

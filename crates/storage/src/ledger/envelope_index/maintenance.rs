@@ -1,0 +1,287 @@
+//! The thread that loads, writes, merges and repairs the runs. No failure of it stops the node: a search
+//! that needs an uncovered position is refused.
+
+use std::fs;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use nuvale_types::merkle::{Frontier, Subtree, SubtreeSource};
+use nuvale_types::{Digest, StreamKey};
+
+use super::memtable::Memtable;
+use super::merge::{FINAL_POSTING_COUNT, Merge, select_merged_runs};
+use super::run::Run;
+use super::run_writer::RunWriter;
+use crate::StorageError;
+use crate::error::IoContext;
+use crate::file::{self, PAGE_BYTES};
+use crate::file_id::INDEX_DIRECTORY;
+use crate::ledger::pacer::{BACKGROUND_READ_BYTES, StopSignal};
+use crate::ledger::{Leaf, Ledger};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// After a failure, which may be that of an unreachable archive.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A memtable becomes a run at this many postings or positions, which bounds what a restart reads again.
+const FLUSH_COUNT: usize = 1 << 19;
+const MERGE_STEP_POSTINGS: usize = 1 << 16;
+
+pub(super) struct Maintenance {
+    ledger: Arc<Ledger>,
+    /// All parts of the log share it, so a join keeps the runs.
+    directory: PathBuf,
+    flush_interval: Duration,
+    flushed_at: Instant,
+    is_loaded: bool,
+    /// Each was started while the earlier ones were in progress, and precedes them.
+    merges: Vec<Merge>,
+    /// The start of a gap, as far as it has been read.
+    backfill: Option<Memtable>,
+    /// Their files are removed once no search uses them.
+    replaced_runs: Vec<Arc<Run>>,
+}
+
+impl Maintenance {
+    pub fn new(ledger: Arc<Ledger>, flush_interval: Duration) -> Self {
+        Self {
+            directory: ledger.space().directory.join(INDEX_DIRECTORY).join("envelopes"),
+            ledger,
+            flush_interval,
+            flushed_at: Instant::now(),
+            is_loaded: false,
+            merges: Vec::new(),
+            backfill: None,
+            replaced_runs: Vec::new(),
+        }
+    }
+
+    pub fn run(mut self, stop: &StopSignal) {
+        type Step = fn(&mut Maintenance) -> Result<bool, StorageError>;
+        let steps: [Step; 5] =
+            [Self::flush_if_due, Self::remove_runs, Self::fill_gap, Self::merge_runs, |it| {
+                it.ledger.update_key_window()
+            }];
+        let (mut retry_times, mut delay) = (steps.map(|_| Instant::now()), Duration::ZERO);
+        while stop.sleep(delay).is_ok() {
+            delay = POLL_INTERVAL;
+            if self.ledger.envelopes.get_format().find_start().is_none() {
+                continue;
+            }
+            if !self.is_loaded
+                && let Err(error) = self.load_runs()
+            {
+                tracing::warn!(%error, "cannot load the envelope index yet");
+                delay = RETRY_INTERVAL;
+                continue;
+            }
+            for (step, retry_time) in steps.iter().zip(&mut retry_times) {
+                match (Instant::now() >= *retry_time).then(|| step(&mut self)) {
+                    Some(Ok(true)) => delay = Duration::ZERO,
+                    Some(Err(error)) => {
+                        tracing::debug!(%error, "cannot update the envelope index yet");
+                        *retry_time = Instant::now() + RETRY_INTERVAL;
+                    }
+                    Some(Ok(false)) | None => {}
+                }
+            }
+        }
+        self.flush_interval = Duration::ZERO;
+        if self.is_loaded
+            && let Err(error) = self.flush_if_due()
+        {
+            tracing::debug!(%error, "the next start derives the newest envelopes from the log");
+        }
+    }
+
+    fn compute_root(&self, size: u64) -> Result<Digest, StorageError> {
+        let reader = self.ledger.get_reader();
+        let hashes = Subtree::cover_range(0..size).map(|subtree| reader.get_subtree_hash(subtree));
+        let frontier = Frontier::from_hashes(size, hashes.collect::<Result<_, _>>()?);
+        Ok(frontier.expect("the subtrees cover the size").compute_checkpoint().root)
+    }
+
+    /// Keeps the runs of a prefix of the present log, and durably removes all others before any is written. So
+    /// the directory never has runs of two histories, and the root of the last run vouches for the earlier ones.
+    fn load_runs(&mut self) -> Result<(), StorageError> {
+        let paths = match file::list_directory(&self.directory) {
+            Err(error) if error.is_not_found() => Vec::new(),
+            paths => paths?,
+        };
+        let mut candidates = Vec::new();
+        for path in &paths {
+            candidates.extend(Run::open(path)?);
+        }
+        // A crash may have left the inputs of a merge beside its result.
+        candidates.sort_unstable_by_key(|run| (run.positions.end, u64::MAX - run.positions.start));
+        let mut runs = Vec::<Arc<Run>>::new();
+        let mut end = self.ledger.envelopes.tables.read().active.positions.start;
+        for run in candidates.into_iter().rev() {
+            let has_root = || match self.compute_root(run.positions.end) {
+                Err(StorageError::MissingHistory) => Ok(false),
+                root => root.map(|root| root == run.header.root),
+            };
+            if run.positions.end <= end && (!runs.is_empty() || has_root()?) {
+                end = run.positions.start;
+                runs.push(run.into());
+            }
+        }
+        runs.reverse();
+        for path in paths.iter().filter(|path| runs.iter().all(|run| run.path != **path)) {
+            file::remove_file(path)?;
+        }
+        let mut tables = self.ledger.envelopes.tables.write();
+        tables.runs = runs.into();
+        tables.update_gaps();
+        self.is_loaded = true;
+        Ok(())
+    }
+
+    /// The log's reserve stays free.
+    fn check_space(&self, byte_count: u64) -> Result<(), StorageError> {
+        let spare_bytes = self.ledger.space().find_spare_bytes(1);
+        let has_space = spare_bytes.is_none_or(|spare_bytes| spare_bytes >= byte_count as i64);
+        has_space
+            .then_some(())
+            .ok_or(std::io::ErrorKind::StorageFull)
+            .context("keep a reserve in", &self.directory)
+    }
+
+    fn write_memtable(&mut self, memtable: &Memtable) -> Result<(), StorageError> {
+        self.check_space(0)?;
+        let (postings, root) =
+            (memtable.list_sorted_postings(), self.compute_root(memtable.positions.end)?);
+        let key_count = postings.iter().filter_map(|it| it.term.find_key_hash()).count() as u64;
+        let mut writer =
+            RunWriter::create(&self.directory, memtable.positions.clone(), root, key_count)?;
+        postings.into_iter().try_for_each(|posting| writer.push_posting(posting))?;
+        self.install_run(writer.finish()?);
+        Ok(())
+    }
+
+    /// Replaces the runs and the frozen memtable within the positions of `run`.
+    fn install_run(&mut self, run: Run) {
+        let mut tables = self.ledger.envelopes.tables.write();
+        let frozen = tables.frozen.take_if(|memtable| memtable.positions == run.positions);
+        let runs = Arc::make_mut(&mut tables.runs);
+        let [start, end] = [run.positions.start, run.positions.end]
+            .map(|position| runs.partition_point(|it| it.positions.start < position));
+        self.replaced_runs.extend(runs.splice(start..end, [run.into()]));
+        tables.update_gaps();
+        drop((tables, frozen));
+    }
+
+    fn flush_if_due(&mut self) -> Result<bool, StorageError> {
+        let index = &self.ledger.envelopes;
+        index.index_backlog();
+        let mut tables = index.tables.write();
+        let Range { start, end } = tables.active.positions;
+        let is_due = tables.active.count_postings().max((end - start) as usize) >= FLUSH_COUNT
+            || (start < end && self.flushed_at.elapsed() >= self.flush_interval);
+        if is_due && tables.frozen.is_none() {
+            let successor = tables.active.create_successor();
+            tables.frozen = Some(std::mem::replace(&mut tables.active, successor).into());
+            self.flushed_at = Instant::now();
+        }
+        let Some(frozen) = tables.frozen.clone() else { return Ok(false) };
+        drop(tables);
+        self.write_memtable(&frozen).map(|()| true)
+    }
+
+    /// The positions of a damaged run become a gap.
+    fn remove_runs(&mut self) -> Result<bool, StorageError> {
+        let runs = self.ledger.envelopes.tables.read().runs.clone();
+        for run in runs.iter().filter(|run| run.is_damaged()) {
+            tracing::warn!(path = ?run.path, "found damage: deriving the run again from the log");
+            self.merges.retain(|merge| !merge.positions.contains(&run.positions.start));
+            // At once, because its replacement may get the same name.
+            file::remove_file(&run.path)?;
+            self.ledger.status.lock().found_damage_total += 1;
+            let mut tables = self.ledger.envelopes.tables.write();
+            Arc::make_mut(&mut tables.runs).retain(|other| !Arc::ptr_eq(other, run));
+            tables.update_gaps();
+        }
+        for run in self.replaced_runs.extract_if(.., |run| Arc::strong_count(run) == 1) {
+            // The next start removes what remains.
+            fs::remove_file(&run.path).ok();
+        }
+        Ok(false)
+    }
+
+    /// The newest uncovered range that the log can supply. Idempotency keys need the newest positions.
+    fn select_gap(&self) -> Option<Range<u64>> {
+        let first_position = self.ledger.envelopes.get_format().find_start()?.0;
+        let mut gaps = self.ledger.envelopes.tables.read().gaps.clone();
+        gaps.retain(|gap| gap.end > first_position);
+        let missing_ranges =
+            if gaps.is_empty() { Vec::new() } else { self.ledger.list_history_gaps() };
+        gaps.into_iter().rev().find_map(|gap| {
+            let (start, mut end) = (gap.start.max(first_position), gap.end);
+            for missing in missing_ranges.iter().rev() {
+                if missing.end.max(start) < end {
+                    return Some(missing.end.max(start)..end);
+                }
+                end = end.min(missing.start);
+            }
+            (start < end).then_some(start..end)
+        })
+    }
+
+    /// Reads one page of a gap from the log.
+    fn fill_gap(&mut self) -> Result<bool, StorageError> {
+        let Some(gap) = self.select_gap() else { return Ok(false) };
+        let is_continued =
+            |it: &Memtable| it.positions.start == gap.start && it.positions.end <= gap.end;
+        let memtable = self.backfill.take().filter(is_continued);
+        let memtable = self.backfill.insert(memtable.unwrap_or_else(|| Memtable::new(gap.start)));
+        let Range { start, end } = memtable.positions;
+        if end < gap.end && memtable.count_postings().max((end - start) as usize) < FLUSH_COUNT {
+            let (reader, format) = (self.ledger.get_reader(), self.ledger.envelopes.get_format());
+            let leaves =
+                reader.read_leaves(end..gap.end, 4 * BACKGROUND_READ_BYTES, |_, _| true)?;
+            memtable.positions.end += leaves.len() as u64;
+            for (position, leaf) in (end..).zip(leaves) {
+                if let Leaf::Entry(entry) = leaf {
+                    let stream =
+                        StreamKey { member_id: entry.member_id, stream_id: entry.stream_id };
+                    memtable.push_entry(&format, position, stream, &entry.payload);
+                }
+            }
+            return Ok(true);
+        }
+        let memtable = self.backfill.take().expect("it was inserted above");
+        self.write_memtable(&memtable)
+            .inspect_err(|_| self.backfill = Some(memtable))
+            .map(|()| true)
+    }
+
+    /// Starts a merge if one is due, and takes a step of the newest.
+    fn merge_runs(&mut self) -> Result<bool, StorageError> {
+        let runs = self.ledger.envelopes.tables.read().runs.clone();
+        let is_available = |run: &Arc<Run>| {
+            run.header.posting_count < FINAL_POSTING_COUNT
+                && self.merges.iter().all(|merge| !merge.positions.contains(&run.positions.start))
+        };
+        // A crash may lose the last commits, and with them the last run. That must not be a long one.
+        let sequences = runs[..runs.len().saturating_sub(1)].chunk_by(|left, right| {
+            left.positions.end == right.positions.start && is_available(left) && is_available(right)
+        });
+        let inputs = sequences.rev().find_map(|runs| {
+            let counts = Vec::from_iter(runs.iter().map(|run| run.header.posting_count));
+            let inputs = &runs[select_merged_runs(&counts)?];
+            let page_count: u64 = inputs.iter().map(|run| run.header.page_count).sum();
+            self.check_space(2 * page_count * PAGE_BYTES as u64).is_ok().then_some(inputs)
+        });
+        if let Some(inputs) = inputs {
+            self.merges.push(Merge::start(&self.directory, inputs)?);
+        }
+        let Some(mut merge) = self.merges.pop() else { return Ok(false) };
+        self.check_space(0)?;
+        match merge.merge_postings(MERGE_STEP_POSTINGS)? {
+            true => self.install_run(merge.finish()?),
+            false => self.merges.push(merge),
+        }
+        Ok(true)
+    }
+}

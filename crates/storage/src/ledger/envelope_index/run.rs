@@ -1,0 +1,174 @@
+//! Reads a run: the immutable file with the sorted postings of one range of positions.
+
+use std::fs::File;
+use std::io::ErrorKind;
+use std::ops::{Range, RangeInclusive};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use nuvale_files::is_media_error;
+use nuvale_types::encoding::decode_prefix;
+use quick_cache::sync::Cache;
+
+use super::page::{self, CONTENT_BYTES, RunHeader};
+use super::posting::{Posting, Term};
+use crate::StorageError;
+use crate::error::IoContext;
+use crate::file::PAGE_BYTES;
+
+/// By the ID of the run, and page number.
+pub(super) type PageCache = Cache<(u64, u64), Arc<[u8]>>;
+
+#[derive(Clone, Copy)]
+pub(super) struct PageSource<'read> {
+    pub cache: &'read PageCache,
+    pub may_read_disk: &'read (dyn Fn() -> bool + Sync),
+}
+
+/// It holds no descriptor, so the number of runs does not count against the node's limit.
+pub(super) struct Run {
+    id: u64,
+    pub path: PathBuf,
+    pub positions: Range<u64>,
+    pub header: RunHeader,
+    is_damaged: AtomicBool,
+}
+
+pub(super) fn get_run_path(directory: &Path, positions: &Range<u64>) -> PathBuf {
+    directory.join(format!("{:015}-{:015}.run", positions.start, positions.end))
+}
+
+pub(super) fn parse_run_path(path: &Path) -> Option<Range<u64>> {
+    let (start, end) = path.file_name()?.to_str()?.strip_suffix(".run")?.split_once('-')?;
+    Some(start.parse().ok()?..end.parse().ok()?)
+}
+
+/// Returns `None` if the file is missing, short, unreadable or altered there.
+fn read_checked_pages(
+    path: &Path,
+    positions: &Range<u64>,
+    pages: Range<u64>,
+) -> Result<Option<Vec<u8>>, StorageError> {
+    let mut bytes = vec![0; (pages.end - pages.start) as usize * PAGE_BYTES];
+    let offset = pages.start * PAGE_BYTES as u64;
+    match File::open(path).and_then(|file| file.read_exact_at(&mut bytes, offset)) {
+        Err(error)
+            if is_media_error(&error)
+                || matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) =>
+        {
+            return Ok(None);
+        }
+        result => result.context("read", path)?,
+    }
+    let is_intact = pages.zip(bytes.chunks(PAGE_BYTES)).all(|(number, page)| {
+        let (content, checksum) = page.split_at(CONTENT_BYTES);
+        checksum == page::compute_page_checksum(positions, number, content)
+    });
+    Ok(is_intact.then_some(bytes))
+}
+
+impl Run {
+    pub fn new(path: PathBuf, positions: Range<u64>, header: RunHeader) -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
+        Self { id, path, positions, header, is_damaged: AtomicBool::new(false) }
+    }
+
+    /// Returns `None` unless `path` is a run with an intact header.
+    pub fn open(path: &Path) -> Result<Option<Self>, StorageError> {
+        let Some(positions) = parse_run_path(path) else { return Ok(None) };
+        let page = read_checked_pages(path, &positions, 0..1)?;
+        let header = page.and_then(|page| decode_prefix(&mut &page[..]).ok());
+        Ok(header.map(|header| Self::new(path.into(), positions, header)))
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::Relaxed)
+    }
+
+    pub fn get_tree_pages(&self) -> Range<u64> {
+        page::get_filter_pages(self.header.key_count).end..self.header.page_count
+    }
+
+    /// Bypasses the cache.
+    pub fn read_pages(&self, pages: Range<u64>) -> Result<Vec<u8>, StorageError> {
+        read_checked_pages(&self.path, &self.positions, pages.clone())?.ok_or_else(|| {
+            self.is_damaged.store(true, Ordering::Relaxed);
+            StorageError::DamagedIndex { path: self.path.clone(), page: pages.start }
+        })
+    }
+
+    fn get_page(&self, source: PageSource, page: u64) -> Result<Arc<[u8]>, StorageError> {
+        if let Some(content) = source.cache.get(&(self.id, page)) {
+            return Ok(content);
+        }
+        (source.may_read_disk)().then_some(()).ok_or(StorageError::Interrupted)?;
+        let content = Arc::<[u8]>::from(self.read_pages(page..page + 1)?);
+        source.cache.insert((self.id, page), content.clone());
+        Ok(content)
+    }
+
+    /// False only if the run lacks `term`.
+    fn may_have_term(&self, source: PageSource, term: Term) -> Result<bool, StorageError> {
+        let Some(hash) = term.find_key_hash() else { return Ok(self.header.posting_count > 0) };
+        if self.header.key_count == 0 {
+            return Ok(false);
+        }
+        let filter = self.get_page(source, page::get_filter_page(self.header.key_count, hash))?;
+        Ok(page::iter_filter_bits(hash).all(|(index, mask)| filter[index] & mask != 0))
+    }
+
+    /// Calls `accept` with the first `max_count` of `positions` of each of `terms`, which are of one group.
+    pub fn visit_positions(
+        &self,
+        source: PageSource,
+        terms: &RangeInclusive<Term>,
+        positions: &Range<u64>,
+        max_count: usize,
+        mut accept: impl FnMut(u64),
+    ) -> Result<(), StorageError> {
+        if !self.may_have_term(source, *terms.start())? {
+            return Ok(());
+        }
+        let mut next_term = Some(*terms.start());
+        while let Some(term) = next_term.take() {
+            let mut count = 0;
+            self.visit_postings(source, Posting { term, position: positions.start }, |posting| {
+                let is_match =
+                    posting.term == term && posting.position < positions.end && count < max_count;
+                if is_match {
+                    count += 1;
+                    accept(posting.position);
+                } else if term < *terms.end() {
+                    next_term =
+                        Some(posting.term.max(Term(term.0 + 1))).filter(|it| terms.contains(it));
+                }
+                is_match
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Calls `accept` with each posting from `first` on, until it returns false.
+    fn visit_postings(
+        &self,
+        source: PageSource,
+        first: Posting,
+        mut accept: impl FnMut(Posting) -> bool,
+    ) -> Result<(), StorageError> {
+        let mut leaf = self.header.page_count - 1;
+        while let Some(child) = page::find_child_page(&self.get_page(source, leaf)?, first) {
+            leaf = child;
+        }
+        for number in leaf..self.header.page_count {
+            let content = self.get_page(source, number)?;
+            let postings = page::iter_postings(&content, self.positions.start);
+            if !postings.skip_while(|posting| *posting < first).all(&mut accept) {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,215 @@
+//! Finds entries by their envelopes. Hashes only select candidates, so all honest nodes give equal answers.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use nuvale_types::envelope::{EnvelopeFields, KEYED_STREAM_ID, KeyDigest};
+use nuvale_types::{Entry, MemberId, Position};
+
+use super::posting::Term;
+use crate::StorageError;
+use crate::ledger::{Leaf, Ledger, LedgerReader, check_positions};
+
+const DAY_MS: u64 = 24 * 3600 * 1000;
+/// A key counts for this many days after the UTC day of its entry's block time: one more than is promised.
+const KEY_RETENTION_DAYS: u64 = 8;
+/// A count holds this many positions at a time.
+const COUNT_STEP: usize = 1 << 16;
+/// Bounds the work for a key that a member has appended again and again, bypassing the SDK.
+const MAX_KEY_CANDIDATES: usize = 16;
+/// A page ends after this long, because each entry may cost reads of the disk or the archive.
+const MAX_PAGE_DURATION: Duration = Duration::from_millis(100);
+/// One read of the log returns about this much.
+const MAX_READ_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EntrySelector {
+    Recipient(MemberId),
+    /// Only the entries that `party` has sent or received, if it is present.
+    Reference {
+        reference: String,
+        party: Option<MemberId>,
+    },
+}
+
+impl EntrySelector {
+    fn get_terms(&self) -> RangeInclusive<Term> {
+        let term = match self {
+            Self::Recipient(member_id) => Term::from_recipient(*member_id),
+            Self::Reference { reference, party: Some(party) } => {
+                Term::from_reference(reference).with_party(*party)
+            }
+            Self::Reference { reference, party: None } => {
+                return Term::from_reference(reference).get_group_range();
+            }
+        };
+        term..=term
+    }
+
+    fn matches_entry(&self, sender: MemberId, fields: EnvelopeFields) -> bool {
+        match self {
+            Self::Recipient(member_id) => fields.has_recipient(*member_id),
+            Self::Reference { reference, party } => {
+                fields.reference == Some(reference)
+                    && party.is_none_or(|party| party == sender || fields.has_recipient(party))
+            }
+        }
+    }
+}
+
+impl Ledger {
+    /// Moves the start of the positions whose keys count. It depends only on the day of the last header, so
+    /// nodes agree on it. Until this succeeds, an earlier start applies, which is safe.
+    pub(super) fn update_key_window(&self) -> Result<bool, StorageError> {
+        let day = self.get_certificate().map_or(0, |it| it.header.timestamp_ms / DAY_MS);
+        if day != self.key_window.day.load(Ordering::Relaxed) {
+            let since_ms = day.saturating_sub(KEY_RETENTION_DAYS) * DAY_MS;
+            let size = self.get_dated_size()?;
+            let ranges = self.get_reader().find_positions(since_ms..u64::MAX, size)?;
+            let start = ranges.first().map_or(size, |range| range.start);
+            self.key_window.start.store(start, Ordering::Relaxed);
+            self.key_window.day.store(day, Ordering::Relaxed);
+        }
+        Ok(false)
+    }
+}
+
+impl LedgerReader<'_> {
+    fn find_candidates(
+        self,
+        terms: RangeInclusive<Term>,
+        positions: Range<u64>,
+        max_count: usize,
+    ) -> Result<Vec<u64>, StorageError> {
+        let index = &self.ledger.envelopes;
+        let Some(Position(start)) = index.get_format().find_start() else { return Ok(Vec::new()) };
+        index.find_positions(
+            terms,
+            positions.start.max(start)..positions.end,
+            max_count,
+            self.may_read_disk,
+        )
+    }
+
+    /// Calls `accept` with each entry at `positions`, which ascend, and its envelope, until it returns false.
+    fn visit_candidates(
+        self,
+        positions: &[u64],
+        mut accept: impl FnMut(Position, &Entry, EnvelopeFields) -> bool,
+    ) -> Result<(), StorageError> {
+        let format = self.ledger.envelopes.get_format();
+        for run in positions.chunk_by(|left, right| left + 1 == *right) {
+            let mut unread = run[0]..run[0] + run.len() as u64;
+            while !unread.is_empty() {
+                let leaves = self.read_leaves(unread.clone(), MAX_READ_BYTES, |_, _| true)?;
+                for (leaf, position) in leaves.iter().zip(unread.by_ref().map(Position)) {
+                    let Leaf::Entry(entry) = leaf else {
+                        panic!("position {position} is no entry")
+                    };
+                    let parsed = format.parse_entry(position, &entry.payload);
+                    if !accept(position, entry, parsed.expect("an indexed entry has an envelope").0)
+                    {
+                        return Ok(());
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the first matching entries of `positions`, and the position up to which they are all. That is
+    /// `positions.end`, or else follows the last entry: the one that reaches `max_count`, `max_bytes` or a time limit.
+    pub fn select_entries(
+        self,
+        selector: &EntrySelector,
+        mut positions: Range<u64>,
+        max_count: usize,
+        max_bytes: usize,
+    ) -> Result<(Vec<(Position, Entry)>, u64), StorageError> {
+        check_positions(positions.clone(), self.ledger.index.read().size())?;
+        let (mut entries, mut payload_bytes, mut is_full) = (Vec::new(), 0, false);
+        let deadline = Instant::now() + MAX_PAGE_DURATION;
+        while !is_full {
+            let candidates =
+                self.find_candidates(selector.get_terms(), positions.clone(), max_count)?;
+            self.visit_candidates(&candidates, |position, entry, fields| {
+                positions.start = position.0 + 1;
+                if selector.matches_entry(entry.member_id, fields) {
+                    entries.push((position, entry.clone()));
+                    payload_bytes += entry.payload.len();
+                    is_full = entries.len() == max_count
+                        || payload_bytes >= max_bytes
+                        || Instant::now() >= deadline;
+                }
+                !is_full
+            })?;
+            if !is_full && candidates.len() < max_count {
+                return Ok((entries, positions.end));
+            }
+        }
+        Ok((entries, positions.start))
+    }
+
+    /// The number of matching entries, or `max_count` if that is lower. For a recipient it reads no entry.
+    pub fn count_selected_entries(
+        self,
+        selector: &EntrySelector,
+        mut positions: Range<u64>,
+        max_count: u64,
+    ) -> Result<u64, StorageError> {
+        check_positions(positions.clone(), self.ledger.index.read().size())?;
+        let mut count = 0;
+        while count < max_count {
+            let step = (max_count - count).min(COUNT_STEP as u64) as usize;
+            let candidates = self.find_candidates(selector.get_terms(), positions.clone(), step)?;
+            match selector {
+                EntrySelector::Recipient(_) => count += candidates.len() as u64,
+                EntrySelector::Reference { .. } => {
+                    self.visit_candidates(&candidates, |_, entry, fields| {
+                        count += u64::from(selector.matches_entry(entry.member_id, fields));
+                        true
+                    })?
+                }
+            }
+            let Some(last) = candidates.get(step - 1) else { break };
+            positions.start = last + 1;
+        }
+        Ok(count)
+    }
+
+    /// For each of `digests`, the sequence number of the first entry with that key among `positions`, on the
+    /// keyed stream of `member_id`. Keys from before the retention period do not count.
+    pub fn find_keys(
+        self,
+        member_id: MemberId,
+        digests: &[KeyDigest],
+        positions: Range<u64>,
+    ) -> Result<Vec<Option<u64>>, StorageError> {
+        check_positions(positions.clone(), self.ledger.index.read().size())?;
+        let start = positions.start.max(self.ledger.key_window.start.load(Ordering::Relaxed));
+        let (mut candidates, mut truncated_keys) = (Vec::new(), Vec::new());
+        for term in digests.iter().map(Term::from_key) {
+            let found =
+                self.find_candidates(term..=term, start..positions.end, MAX_KEY_CANDIDATES)?;
+            truncated_keys.push(found.len() == MAX_KEY_CANDIDATES);
+            candidates.extend(found);
+        }
+        candidates.sort_unstable();
+        candidates.dedup();
+        let mut sequences = std::collections::BTreeMap::new();
+        self.visit_candidates(&candidates, |_, entry, fields| {
+            if (entry.member_id, entry.stream_id) == (member_id, KEYED_STREAM_ID)
+                && let Some(key) = fields.idempotency_key
+            {
+                sequences.entry(KeyDigest::compute(member_id, key)).or_insert(entry.sequence);
+            }
+            true
+        })?;
+        let get_sequence = |(digest, is_truncated)| match sequences.get(digest) {
+            None if is_truncated => Err(StorageError::IncompleteEnvelopeIndex),
+            sequence => Ok(sequence.copied()),
+        };
+        digests.iter().zip(truncated_keys).map(get_sequence).collect()
+    }
+}

@@ -1,0 +1,173 @@
+//! Which runs and memtables cover which positions, and the search across them.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use nuvale_execution::ExecutedBlock;
+use nuvale_types::EnvelopeFormat;
+use parking_lot::{Mutex, RwLock};
+
+use super::memtable::Memtable;
+use super::posting::Term;
+use super::run::{PageCache, PageSource, Run};
+use crate::StorageError;
+
+/// 32 MiB, which is the filters of 16 million keys. Further pages come from the kernel's cache or the disk.
+const CACHED_PAGE_COUNT: usize = 8_192;
+/// An active memtable of this many postings (64 MiB) is dropped, and later derived from the log.
+const MAX_POSTING_COUNT: usize = 1 << 21;
+
+/// The committed blocks with envelopes that no memtable has yet.
+struct Backlog {
+    blocks: Vec<Arc<ExecutedBlock>>,
+    batch_bytes: usize,
+    /// Of the ledger.
+    size: u64,
+    format: EnvelopeFormat,
+}
+
+pub(super) struct Tables {
+    /// Ascending and disjoint. Each describes the present log.
+    pub runs: Arc<Vec<Arc<Run>>>,
+    /// It is being written as a run.
+    pub frozen: Option<Arc<Memtable>>,
+    pub active: Memtable,
+    /// The ranges below `active` that nothing covers, in ascending order.
+    pub gaps: Vec<Range<u64>>,
+}
+
+impl Tables {
+    pub fn update_gaps(&mut self) {
+        let memtables = self.frozen.as_deref().into_iter().chain([&self.active]);
+        let mut ranges = Vec::from_iter(self.runs.iter().map(|run| run.positions.clone()));
+        ranges.extend(memtables.map(|memtable| memtable.positions.clone()));
+        ranges.push(0..0);
+        ranges.sort_unstable_by_key(|range| (range.start, range.end));
+        let gaps = ranges.array_windows().map(|[left, right]| left.end..right.start);
+        self.gaps = gaps.filter(|gap| !gap.is_empty()).collect();
+    }
+}
+
+pub(in crate::ledger) struct EnvelopeIndex {
+    /// Held only briefly, because the committer takes it.
+    backlog: Mutex<Backlog>,
+    /// Never held during I/O.
+    pub(super) tables: RwLock<Tables>,
+    cache: PageCache,
+}
+
+impl EnvelopeIndex {
+    /// Covers no position below `size` yet.
+    pub fn new(size: u64, format: EnvelopeFormat) -> Self {
+        let active = Memtable::new(size);
+        let mut tables = Tables { runs: Arc::default(), frozen: None, active, gaps: Vec::new() };
+        tables.update_gaps();
+        Self {
+            backlog: Mutex::new(Backlog { blocks: Vec::new(), batch_bytes: 0, size, format }),
+            tables: RwLock::new(tables),
+            cache: PageCache::new(CACHED_PAGE_COUNT),
+        }
+    }
+
+    pub fn get_format(&self) -> EnvelopeFormat {
+        self.backlog.lock().format
+    }
+
+    /// `size` and `format` follow `blocks`. Reads no payload. Returns the length of the backlog's batches.
+    pub(super) fn queue_blocks(
+        &self,
+        blocks: &[Arc<ExecutedBlock>],
+        size: u64,
+        format: EnvelopeFormat,
+    ) -> usize {
+        let mut backlog = self.backlog.lock();
+        for block in blocks {
+            if block.iter_appended().any(|(_, submission)| submission.has_envelope_prefix()) {
+                backlog.batch_bytes += block.full_block.get_batch_bytes();
+                backlog.blocks.push(block.clone());
+            }
+        }
+        (backlog.size, backlog.format) = (size, format);
+        backlog.batch_bytes
+    }
+
+    /// Any thread may call it, so no search waits for another thread to wake.
+    pub(super) fn index_backlog(&self) {
+        let mut tables = self.tables.write();
+        let mut backlog = self.backlog.lock();
+        let (blocks, size, format) =
+            (std::mem::take(&mut backlog.blocks), backlog.size, backlog.format);
+        backlog.batch_bytes = 0;
+        drop(backlog);
+        let submissions = blocks.iter().flat_map(|block| block.iter_appended());
+        for (first_position, submission) in submissions.filter(|it| it.1.has_envelope_prefix()) {
+            for (position, stored) in (first_position.0..).zip(submission.iter_payloads()) {
+                tables.active.push_entry(&format, position, submission.stream(), stored);
+            }
+        }
+        tables.active.positions.end = size;
+        if tables.active.count_postings() > MAX_POSTING_COUNT {
+            tables.active = Memtable::new(size);
+            tables.update_gaps();
+        }
+        // The last reference to a block may free megabytes.
+        drop(tables);
+    }
+
+    /// The first `max_count` of `positions`, which are committed, that have one of `terms`, which are of one
+    /// group. Fails unless the index covers all of `positions`.
+    pub(super) fn find_positions(
+        &self,
+        terms: RangeInclusive<Term>,
+        positions: Range<u64>,
+        max_count: usize,
+        may_read_disk: &(dyn Fn() -> bool + Sync),
+    ) -> Result<Vec<u64>, StorageError> {
+        if positions.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut tables = self.tables.read();
+        if tables.active.positions.end < positions.end {
+            drop(tables);
+            self.index_backlog();
+            tables = self.tables.read();
+        }
+        let overlaps =
+            |range: &Range<u64>| range.start < positions.end && positions.start < range.end;
+        if tables.active.positions.end < positions.end || tables.gaps.iter().any(overlaps) {
+            return Err(StorageError::IncompleteEnvelopeIndex);
+        }
+        let memtables = tables.frozen.as_deref().into_iter().chain([&tables.active]);
+        let iter_matches =
+            |memtable| Memtable::iter_positions(memtable, terms.clone(), positions.clone());
+        let (recent, runs) =
+            (Vec::from_iter(memtables.flat_map(iter_matches)), tables.runs.clone());
+        drop(tables);
+
+        let (mut found, source) = (Vec::new(), PageSource { cache: &self.cache, may_read_disk });
+        let first_index = runs.partition_point(|run| run.positions.end <= positions.start);
+        let mut scanned_end = positions.end;
+        for run in runs[first_index..].iter().take_while(|run| overlaps(&run.positions)) {
+            run.visit_positions(source, &terms, &positions, max_count, |position| {
+                found.push(position);
+                if found.len() > 2 * max_count {
+                    keep_lowest(&mut found, max_count);
+                }
+            })?;
+            keep_lowest(&mut found, max_count);
+            if found.len() == max_count {
+                scanned_end = run.positions.end;
+                break;
+            }
+        }
+        found.extend(recent.into_iter().filter(|position| *position < scanned_end));
+        keep_lowest(&mut found, max_count);
+        Ok(found)
+    }
+}
+
+fn keep_lowest(positions: &mut Vec<u64>, max_count: usize) {
+    positions.sort_unstable();
+    positions.dedup();
+    positions.truncate(max_count);
+}

@@ -1,0 +1,81 @@
+use std::ops::Range;
+use std::sync::Arc;
+
+use nuvale_types::envelope::KeyDigest;
+use nuvale_types::{Digest, MemberId};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::merge::Merge;
+use super::posting::{Posting, Term};
+use super::run::{PageCache, PageSource, Run};
+use super::run_writer::RunWriter;
+
+fn build_key_term(index: u64) -> Term {
+    Term::from_key(&KeyDigest::compute(MemberId(0), &index.to_string()))
+}
+
+/// Each position has a key, one of 7 recipients, and a reference that it shares with 9 others.
+fn build_postings(positions: Range<u64>) -> Vec<Posting> {
+    let build_terms = |position: u64| {
+        let recipient = MemberId((position * position % 13) as u32);
+        let reference = Term::from_reference(&(position / 10).to_string()).with_party(recipient);
+        [build_key_term(position), Term::from_recipient(recipient), reference]
+            .map(|term| Posting { term, position })
+    };
+    let mut postings = Vec::from_iter(positions.flat_map(build_terms));
+    postings.sort_unstable();
+    postings
+}
+
+fn write_run(directory: &std::path::Path, positions: Range<u64>) -> Arc<Run> {
+    let key_count = positions.end - positions.start;
+    let mut writer =
+        RunWriter::create(directory, positions.clone(), Digest::ZERO, key_count).unwrap();
+    build_postings(positions).into_iter().for_each(|it| writer.push_posting(it).unwrap());
+    Run::open(&writer.finish().unwrap().path).unwrap().unwrap().into()
+}
+
+#[test]
+fn a_merged_run_of_three_levels_answers_like_a_sorted_list() {
+    let directory = tempfile::tempdir().unwrap();
+    let runs = [5..6, 6..700, 700..100_000].map(|positions| write_run(directory.path(), positions));
+    let mut merge = Merge::start(directory.path(), &runs).unwrap();
+    while !merge.merge_postings(1000).unwrap() {}
+    let (run, postings) = (merge.finish().unwrap(), build_postings(5..100_000));
+    assert!(run.get_tree_pages().count() > 200);
+
+    let (cache, mut random) = (PageCache::new(1000), StdRng::seed_from_u64(1));
+    let source = PageSource { cache: &cache, may_read_disk: &|| true };
+    for _ in 0..2000 {
+        let Posting { term, position } = postings[random.random_range(0..postings.len())];
+        let terms = match random.random() {
+            true => term..=term,
+            false => Term(term.get_group() << 16).get_group_range(),
+        };
+        let start = position.saturating_sub(random.random_range(0..20_000));
+        let positions = start..start + random.random_range(0..30_000);
+        let mut found = Vec::new();
+        run.visit_positions(source, &terms, &positions, usize::MAX, |it| found.push(it)).unwrap();
+        let first_index = postings.partition_point(|it| it.term < *terms.start());
+        let expected = postings[first_index..].iter().take_while(|it| terms.contains(&it.term));
+        assert!(expected.map(|it| it.position).filter(|it| positions.contains(it)).eq(found));
+    }
+}
+
+#[test]
+fn the_filter_spares_nearly_all_reads_for_absent_keys() {
+    let directory = tempfile::tempdir().unwrap();
+    let (run, cache) = (write_run(directory.path(), 0..50_000), PageCache::new(1000));
+    let search_key = |index, may_read_disk: bool| {
+        let (source, term) =
+            (PageSource { cache: &cache, may_read_disk: &|| may_read_disk }, build_key_term(index));
+        run.visit_positions(source, &(term..=term), &run.positions, 1, |_| {
+            panic!("key {index} is absent")
+        })
+    };
+    // This loads every page of the filter, and few of the tree.
+    (50_000..50_500).for_each(|index| search_key(index, true).unwrap());
+    let read_count = (100_000..200_000).filter(|index| search_key(*index, false).is_err()).count();
+    assert!(read_count < 150, "{read_count}");
+}

@@ -1,0 +1,231 @@
+//! The index of recipients, idempotency keys and references.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use nuvale_execution::fixtures::ChainBuilder;
+use nuvale_storage::{EntrySelector, Leaf, Ledger, StorageError, StorageOptions};
+use nuvale_types::envelope::{KEYED_STREAM_ID, KeyDigest};
+use nuvale_types::{Committee, Envelope, FormatVersion, MemberId, Position};
+
+use crate::harness::*;
+
+const DAY_MS: u64 = 24 * 3600 * 1000;
+
+fn build_flushing_options() -> StorageOptions {
+    StorageOptions { time_index_save_interval: Duration::ZERO, ..build_options() }
+}
+
+/// Adds a block of 20 entries for each of `seeds`. Every fifth entry has no envelope.
+pub fn add_enveloped_blocks(history: &mut History, seeds: std::ops::Range<u32>) {
+    let format = history.builder.state.epochs().get_envelope_format();
+    for seed in seeds {
+        let encode_entry = |index: u32| {
+            let envelope = Envelope {
+                recipients: (0..index % 3).map(|it| MemberId((seed + it) % MEMBER_COUNT)).collect(),
+                idempotency_key: Some(format!("{seed}/{index}")),
+                reference: Some(format!("reference {}", index % 4)),
+            };
+            match index % 5 {
+                0 => "plain".into(),
+                _ => format.encode_entry(&envelope, b"payment").unwrap(),
+            }
+        };
+        let stream = build_stream(seed % MEMBER_COUNT, KEYED_STREAM_ID.0);
+        history.add_entries(stream, &Vec::from_iter((0..20).map(encode_entry)));
+    }
+}
+
+fn build_history(block_count: u32) -> History {
+    let mut history = History::with_blocks(2);
+    add_enveloped_blocks(&mut history, 0..block_count);
+    history
+}
+
+fn list_selected(
+    ledger: &Ledger,
+    selector: &EntrySelector,
+    size: u64,
+) -> Result<Vec<u64>, StorageError> {
+    let (mut positions, mut start) = (Vec::new(), 0);
+    while start < size {
+        let (entries, end) = ledger.get_reader().select_entries(selector, start..size, 37, 2000)?;
+        positions.extend(entries.iter().map(|(position, _)| position.0));
+        start = end;
+    }
+    let count = ledger.get_reader().count_selected_entries(selector, 0..size, u64::MAX)?;
+    assert_eq!(count, positions.len() as u64);
+    Ok(positions)
+}
+
+/// Compares every kind of search with a scan of `history`. A search may fail, and must not differ.
+pub fn check_searches(ledger: &Ledger, history: &History) -> Result<(), StorageError> {
+    let (format, size) =
+        (history.builder.state.epochs().get_envelope_format(), history.leaves.len() as u64);
+    let entries = Vec::from_iter((0..).zip(&history.leaves).filter_map(|(position, leaf)| {
+        let Leaf::Entry(entry) = leaf else { return None };
+        Some((position, entry, format.parse_entry(Position(position), &entry.payload)?.0))
+    }));
+    for member_id in (0..MEMBER_COUNT).map(MemberId) {
+        let received = entries.iter().filter(|it| it.2.has_recipient(member_id));
+        let selector = EntrySelector::Recipient(member_id);
+        assert_eq!(
+            list_selected(ledger, &selector, size)?,
+            Vec::from_iter(received.map(|it| it.0))
+        );
+        for party in [Some(member_id), None] {
+            let visible = entries.iter().filter(|(_, entry, fields)| {
+                fields.reference == Some("reference 1")
+                    && party.is_none_or(|it| it == entry.member_id || fields.has_recipient(it))
+            });
+            let selector = EntrySelector::Reference { reference: "reference 1".into(), party };
+            assert_eq!(
+                list_selected(ledger, &selector, size)?,
+                Vec::from_iter(visible.map(|it| it.0))
+            );
+        }
+        let (digests, expected): (Vec<_>, Vec<_>) = (entries.iter())
+            .map(|(_, entry, fields)| {
+                let digest = KeyDigest::compute(member_id, fields.idempotency_key.unwrap());
+                (digest, Some(entry.sequence).filter(|_| entry.member_id == member_id))
+            })
+            .unzip();
+        assert_eq!(ledger.get_reader().find_keys(member_id, &digests, 0..size)?, expected);
+    }
+    Ok(())
+}
+
+pub fn wait_until_searchable(node: &TestNode, history: &History) {
+    wait_until("the index covers the ledger", || {
+        check_searches(&node.storage.ledger, history).is_ok()
+    });
+}
+
+fn list_run_files(directory: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(directory.join("index/envelopes")).into_iter().flatten();
+    let mut paths = Vec::from_iter(entries.map(|entry| entry.unwrap().path()));
+    paths.retain(|path| path.extension().is_some_and(|it| it == "run"));
+    paths.sort();
+    paths
+}
+
+/// Commits what the node lacks, and waits for a run after each commit.
+fn commit_with_runs(node: &mut TestNode, history: &History, directory: &Path) {
+    for commit in node.get_missing(history).chunks(1) {
+        node.commit(commit);
+        let suffix = format!("{:015}.run", node.get_size());
+        wait_until("the run is written", || {
+            list_run_files(directory).iter().any(|path| path.to_str().unwrap().ends_with(&suffix))
+        });
+    }
+}
+
+#[test]
+fn searches_are_exact_in_memory_and_across_merged_runs() {
+    let (directory, mut history) = (tempfile::tempdir().unwrap(), build_history(20));
+    let mut node = TestNode::open(directory.path(), build_flushing_options());
+    commit_with_runs(&mut node, &history, directory.path());
+    wait_until("the runs are merged", || list_run_files(directory.path()).len() <= 8);
+    add_enveloped_blocks(&mut history, 20..25);
+    node.commit(node.get_missing(&history));
+    check_searches(&node.storage.ledger, &history).unwrap();
+}
+
+#[test]
+fn a_crash_loses_only_what_the_log_restores() {
+    let (directory, mut history) = (tempfile::tempdir().unwrap(), build_history(5));
+    TestNode::open(directory.path(), build_options()).commit(&history.commits);
+    add_enveloped_blocks(&mut history, 5..10);
+    let mut node = TestNode::open(directory.path(), build_options());
+    node.commit(node.get_missing(&history));
+    wait_until_searchable(&node, &history);
+    let crashed = copy_directory(directory.path());
+    wait_until_searchable(&TestNode::open(crashed.path(), build_options()), &history);
+}
+
+#[test]
+fn damage_to_any_page_of_a_run_is_refused_and_then_repaired() {
+    let (directory, history) = (tempfile::tempdir().unwrap(), build_history(3));
+    let mut node = TestNode::open(directory.path(), build_flushing_options());
+    commit_with_runs(&mut node, &history, directory.path());
+    drop(node);
+    let damages: [fn(&Path); 5] = [
+        |path| flip_bit(path, 40),
+        |path| flip_bit(path, 4096 + 40),
+        |path| flip_bit(path, 8192 + 40),
+        |path| fs::File::options().write(true).open(path).unwrap().set_len(5000).unwrap(),
+        |path| fs::remove_file(path).unwrap(),
+    ];
+    for damage_file in damages {
+        let copy = copy_directory(directory.path());
+        let path = &list_run_files(copy.path())[3];
+        let intact = fs::read(path).unwrap();
+        damage_file(path);
+        wait_until_searchable(&TestNode::open(copy.path(), build_options()), &history);
+        assert_eq!(fs::read(path).unwrap(), intact);
+    }
+}
+
+#[test]
+fn runs_of_another_history_are_discarded() {
+    let common = build_history(2);
+    let [(first, _), (second, history)] = [10..14, 21..26].map(|seeds| {
+        let (directory, mut history) = (tempfile::tempdir().unwrap(), common.clone());
+        add_enveloped_blocks(&mut history, seeds);
+        let mut node = TestNode::open(directory.path(), build_flushing_options());
+        commit_with_runs(&mut node, &history, directory.path());
+        (directory, history)
+    });
+    exchange_directories(
+        &first.path().join("index/envelopes"),
+        &second.path().join("index/envelopes"),
+    );
+    wait_until_searchable(&TestNode::open(second.path(), build_options()), &history);
+}
+
+#[test]
+fn envelopes_count_from_the_activation() {
+    let mut configuration = build_genesis().configuration().clone();
+    configuration.format_version = FormatVersion::V1;
+    let genesis = Committee::from_genesis(configuration).unwrap();
+    let builder = ChainBuilder::new(genesis.clone());
+    let mut history = History { builder, commits: Vec::new(), leaves: Vec::new() };
+    let mut activated = history.clone();
+    activated.end_epoch_with_version(FormatVersion::V2);
+    let envelope = Envelope { recipients: vec![MemberId(1)], ..Envelope::default() };
+    let format = activated.builder.state.epochs().get_envelope_format();
+    history.add_entries(build_stream(2, 0), &[format.encode_entry(&envelope, b"forged").unwrap()]);
+    history.end_epoch_with_version(FormatVersion::V2);
+    add_enveloped_blocks(&mut history, 0..3);
+
+    let directory = tempfile::tempdir().unwrap();
+    let open_node =
+        || TestNode::open_with_genesis(directory.path(), genesis.clone(), build_options());
+    let mut node = open_node();
+    node.commit(&history.commits);
+    check_searches(&node.storage.ledger, &history).unwrap();
+    let selector = EntrySelector::Recipient(MemberId(1));
+    assert_eq!(list_selected(&node.storage.ledger, &selector, 3).unwrap(), [0; 0]);
+    drop(node);
+    fs::remove_dir_all(directory.path().join("index")).unwrap();
+    wait_until_searchable(&open_node(), &history);
+}
+
+#[test]
+fn a_key_counts_for_over_seven_days_and_then_expires() {
+    let (directory, mut history) = (tempfile::tempdir().unwrap(), History::with_blocks(0));
+    let mut node = TestNode::open(directory.path(), build_options());
+    for (seed, time_ms) in
+        [(0, 101 * DAY_MS - 1), (3, 101 * DAY_MS), (1, 109 * DAY_MS), (2, 109 * DAY_MS)]
+    {
+        history.builder.timestamp_ms = time_ms;
+        add_enveloped_blocks(&mut history, seed..seed + 1);
+    }
+    node.commit(&history.commits);
+    let digests = ["0/1", "3/1"].map(|key| KeyDigest::compute(MemberId(0), key));
+    let find_keys =
+        || node.storage.ledger.get_reader().find_keys(MemberId(0), &digests, 0..80).unwrap();
+    wait_until("the older key expires", || find_keys()[0].is_none());
+    assert_eq!(find_keys(), [None, Some(21)]);
+}
