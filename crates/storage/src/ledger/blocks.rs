@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nuvale_types::encoding::decode_prefix;
-use nuvale_types::{Certificate, Epoch, Header, Height};
+use nuvale_types::{Block, Certificate, Epoch, Header, Height};
 
 use super::Ledger;
 use super::entries::count_within;
@@ -98,6 +98,23 @@ impl Ledger {
             Some(history) => history.read_header(epoch, height),
             None => self.read_verified_header(epoch, height),
         }
+    }
+
+    /// Reads a committed block without its batches, and so without the record's checksum. Returns `None` if
+    /// the whole record costs little more, or if its first `prefix_bytes` do not decode.
+    pub(super) fn read_unchecked_block(
+        &self,
+        epoch: Epoch,
+        height: Height,
+        prefix_bytes: u32,
+    ) -> Result<Option<Block>, StorageError> {
+        let (store, rows) = self.locate_block_rows(epoch, height)?;
+        let BlockRow { extent, .. } = store.get_reader().read_row(TableId::Blocks, rows.start)?;
+        if extent.length < MIN_SKIPPED_BLOCK_BYTES.max(prefix_bytes) {
+            return Ok(None);
+        }
+        let bytes = store.log.read_extent(Extent { length: prefix_bytes, ..extent })?;
+        Ok(bytes.get(RECORD_HEADER_BYTES..).and_then(|mut body| decode_prefix(&mut body).ok()))
     }
 
     /// Returns `None` unless the header in this store's log matches the digest in its `BlockRow`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use nuvale_types::encoding::decode;
-use nuvale_types::{Certificate, Header, Justification, Position};
+use nuvale_types::{Block, Certificate, Header, Justification, Position};
 
 use super::LedgerReader;
 use super::block_search::search_range;
@@ -14,6 +14,8 @@ use crate::{LogItem, RecordKind, StorageError};
 
 /// Entries whose blocks are of one view and at most this far apart share a certificate.
 const MAX_GROUP_DURATION_MS: u64 = 250;
+/// A node adds a vote and a few batch digests to a block. The header is as long as four such shares.
+const PREFIX_BYTES_PER_NODE: u32 = 192;
 
 #[derive(Clone, Debug)]
 pub struct CertifiedGroup {
@@ -95,13 +97,29 @@ impl LedgerReader<'_> {
     /// S4: the certificate that the block's justification forms with its `prepared` header.
     fn read_justification(self, header: &Header) -> Result<Option<Arc<Certificate>>, StorageError> {
         self.check_disk_access()?;
+        let build_certificate = |block: &Block| {
+            let Some(Justification::Votes(votes)) = block.justification.clone() else {
+                return Ok(None);
+            };
+            let height = header.prepared.height.0;
+            let header = self.get_first_header(header.epoch, height..height + 1)?;
+            Ok(Some(Arc::new(Certificate { header, votes })))
+        };
+        // The record's checksum also covers the batches, so the signatures take its place.
+        let epochs = self.ledger.get_epochs();
+        let committee = epochs.get_committee(header.epoch).expect("the epoch has a block");
+        let prefix_bytes = PREFIX_BYTES_PER_NODE * (committee.quorums().node_count as u32 + 4);
+        if let Some(block) =
+            self.ledger.read_unchecked_block(header.epoch, header.height, prefix_bytes)?
+        {
+            let is_intact =
+                |it: &Arc<Certificate>| Certificate::clone(it).verify(committee).is_ok();
+            if let Some(certificate) = build_certificate(&block)?.filter(is_intact) {
+                return Ok(Some(certificate));
+            }
+        }
         let page = self.ledger.read_limited_blocks(header.epoch, header.height, 1, 0)?;
-        let justification =
-            page.blocks.first().and_then(|stored| stored.block.justification.clone());
-        let Some(Justification::Votes(votes)) = justification else { return Ok(None) };
-        let height = header.prepared.height.0;
-        let header = self.get_first_header(header.epoch, height..height + 1)?;
-        Ok(Some(Arc::new(Certificate { header, votes })))
+        page.blocks.first().map_or(Ok(None), |stored| build_certificate(&stored.block))
     }
 
     /// The certificate records between the block and the next committed one.

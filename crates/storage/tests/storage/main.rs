@@ -19,6 +19,7 @@ mod log_gaps;
 mod lost_files;
 mod lost_ranges;
 mod reads;
+mod receipt_certificates;
 mod slow_disk;
 mod times;
 mod vote_chain;
