@@ -10,7 +10,7 @@ b'an instruction'
 from ._asynchronous import AsyncClient, AsyncReader, AsyncStreamWriter
 from ._blocking import Client, Reader, StreamWriter
 from ._checkpoint import Checkpoint
-from ._native import VERSION, Cluster, Cutoff, Leaf, Receipt, write_receipts
+from ._native import VERSION, Cluster, Cutoff, DatedEntry, Leaf, Receipt, write_receipts
 from ._verification import Gap, VerifiedLines
 from .errors import (
     CheckpointMismatchError,
@@ -38,6 +38,7 @@ __all__ = [
     "Cluster",
     "ConfigurationError",
     "Cutoff",
+    "DatedEntry",
     "ForkError",
     "Gap",
     "IncompleteAppendError",

@@ -6,7 +6,7 @@ from datetime import date, datetime
 from ._base import BaseClient, BaseReader, BaseStreamWriter, convert_time, convert_until
 from ._checkpoint import Checkpoint
 from ._event_loop import wait_for_result
-from ._native import AsyncioIterator, Cutoff, Leaf, Receipt
+from ._native import AsyncioIterator, Cutoff, DatedEntry, Leaf, Receipt
 
 
 class AsyncStreamWriter(BaseStreamWriter):
@@ -60,13 +60,38 @@ class AsyncClient(BaseClient):
         )
 
     def follow(
-        self, from_position: int = 0, count: int | None = None, *, since: date | None = None
+        self,
+        from_position: int = 0,
+        count: int | None = None,
+        *,
+        since: date | None = None,
+        until: date | None = None,
     ) -> AsyncReader:
         """See `Client.follow`."""
         return AsyncReader(
             self._client.read(
-                from_position, count, min_size=0, follow=True, since=convert_time(since), until=None
+                from_position,
+                count,
+                min_size=0,
+                follow=True,
+                since=convert_time(since),
+                until=convert_time(until),
             )
+        )
+
+    def export(
+        self,
+        from_position: int = 0,
+        *,
+        member_id: int | None = None,
+        since: date | None = None,
+        until: date | None = None,
+        follow: bool = False,
+    ) -> AsyncIterator[list[DatedEntry]]:
+        """See `Client.export`."""
+        end = convert_time(until) if follow else convert_until(until)
+        return AsyncioIterator(
+            self._client.export(from_position, member_id, follow, convert_time(since), end)
         )
 
     async def get_receipt(

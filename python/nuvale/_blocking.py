@@ -5,7 +5,7 @@ from datetime import date, datetime
 
 from ._base import BaseClient, BaseReader, BaseStreamWriter, convert_time, convert_until
 from ._checkpoint import Checkpoint
-from ._native import BlockingIterator, Cutoff, Leaf, Receipt
+from ._native import BlockingIterator, Cutoff, DatedEntry, Leaf, Receipt
 
 
 class StreamWriter(BaseStreamWriter):
@@ -75,13 +75,43 @@ class Client(BaseClient):
         )
 
     def follow(
-        self, from_position: int = 0, count: int | None = None, *, since: date | None = None
+        self,
+        from_position: int = 0,
+        count: int | None = None,
+        *,
+        since: date | None = None,
+        until: date | None = None,
     ) -> Reader:
-        """Reads `count` leaves, or without end, and waits for those that are not committed yet."""
+        """Waits for new leaves, until it has read `count` or the range of `until` is complete."""
         return Reader(
             self._client.read(
-                from_position, count, min_size=0, follow=True, since=convert_time(since), until=None
+                from_position,
+                count,
+                min_size=0,
+                follow=True,
+                since=convert_time(since),
+                until=convert_time(until),
             )
+        )
+
+    def export(
+        self,
+        from_position: int = 0,
+        *,
+        member_id: int | None = None,
+        since: date | None = None,
+        until: date | None = None,
+        follow: bool = False,
+    ) -> Iterator[list[DatedEntry]]:
+        """Yields pages of verified entries with their block times, in the order of positions.
+
+        A member gets its own entries, and an auditor everyone's or those of `member_id`. With
+        `follow` it waits for new entries, until the range of `until` is complete. After an
+        exception it continues at the same position.
+        """
+        end = convert_time(until) if follow else convert_until(until)
+        return BlockingIterator(
+            self._client.export(from_position, member_id, follow, convert_time(since), end)
         )
 
     def get_receipt(

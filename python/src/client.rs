@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use futures::TryFutureExt;
-use nuvale_client::{ClientOptions, StreamOptions, TimeRange, read_key_file};
+use nuvale_client::{ClientOptions, ExportOptions, StreamOptions, TimeRange, read_key_file};
 use nuvale_types::{MemberId, NodeId, Position, StreamId, StreamKey};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -14,6 +14,7 @@ use crate::cluster::Cluster;
 use crate::cutoff::Cutoff;
 use crate::errors::{convert_error, convert_file_error};
 use crate::executor::ProcessLocal;
+use crate::export::ExportReader;
 use crate::operation::Operation;
 use crate::reader::{Reader, ReceiptQuery, ReceiptReader};
 use crate::receipt::{Receipt, format_line};
@@ -135,6 +136,19 @@ impl Client {
             false => client.read_range(from, count, min_size),
         };
         Reader::new(reader.restrict_to_times(TimeRange { since, until }))
+    }
+
+    fn export(
+        &self,
+        from_position: u64,
+        member_id: Option<u32>,
+        follow: bool,
+        since: Option<SystemTime>,
+        until: Option<SystemTime>,
+    ) -> PyResult<ExportReader> {
+        let (from, times) = (Position(from_position), TimeRange { since, until });
+        let options = ExportOptions { member_id: member_id.map(MemberId), from, times, follow };
+        ExportReader::new(self.client.get()?.export(options))
     }
 
     fn list_receipts(

@@ -11,6 +11,7 @@ mod cluster;
 mod cutoff;
 mod errors;
 mod executor;
+mod export;
 mod iteration;
 mod operation;
 mod pickling;
@@ -28,6 +29,8 @@ mod native {
     use crate::cluster::Cluster;
     #[pymodule_export]
     use crate::cutoff::Cutoff;
+    #[pymodule_export]
+    use crate::export::{DatedEntry, ExportReader};
     #[pymodule_export]
     use crate::iteration::{AsyncioIterator, BlockingIterator};
     #[pymodule_export]

@@ -32,6 +32,15 @@ impl Leaf {
     }
 
     #[getter]
+    fn kind(&self) -> &'static str {
+        match (&self.0.entry, &self.0.configuration_record) {
+            (Some(_), _) => "entry",
+            (None, Some(_)) => "configuration",
+            (None, None) => "hidden",
+        }
+    }
+
+    #[getter]
     fn member_id(&self) -> Option<u32> {
         self.0.entry.as_ref().map(|entry| entry.member_id.0)
     }

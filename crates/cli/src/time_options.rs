@@ -17,8 +17,13 @@ pub struct TimeOptions {
 
 impl TimeOptions {
     pub fn get_range(&self) -> anyhow::Result<TimeRange> {
+        self.get_range_to_follow(false)
+    }
+
+    /// A command that follows the ledger waits until the range is complete.
+    pub fn get_range_to_follow(&self, is_following: bool) -> anyhow::Result<TimeRange> {
         let times = TimeRange::from_bounds(self.since, self.until).or_usage_error()?;
-        if times.until.is_some() && !times.has_ended() {
+        if times.until.is_some() && !times.has_ended() && !is_following {
             print_progress(format_args!(
                 "warning: the time range is open, because --until is in the future: it may gain entries"
             ));

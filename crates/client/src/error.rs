@@ -98,6 +98,8 @@ pub enum Error {
     UnknownKey,
     #[error("the key is not a member's: only members have streams")]
     NotMember,
+    #[error("only a member and the auditors may export that member's entries")]
+    ForeignEntries,
     #[error("node {0} is not in the ledger's configuration")]
     UnknownNode(NodeId),
     #[error("the ledger has never had a member {0}")]

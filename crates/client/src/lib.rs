@@ -75,8 +75,9 @@ pub use self::parallel::{has_thread_pool, run_on_new_thread};
 pub use self::proof_documents::ProofDocument;
 pub use self::proofs::InclusionProof;
 pub use self::read::{
-    CheckpointLine, Leaf, MemberReader, Page, Reader, ReceiptReader, SelectionReader, TimeBound,
-    TimeRange, format_leaves,
+    CSV_HEADER, CheckpointLine, DatedEntry, ExportOptions, ExportReader, Leaf, MemberReader, Page,
+    Reader, ReceiptReader, RowFormat, SelectionReader, TimeBound, TimeRange, format_leaves,
+    format_rows,
 };
 pub use self::writer::{
     AppendChain, Completion, CompletionCallback, PendingAppend, StreamOptions, StreamWriter,

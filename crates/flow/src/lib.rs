@@ -33,7 +33,7 @@ pub use ingress::{Answers, Ingress, MAX_ORIGIN_CREDIT_BYTES, Outcome, find_batch
 pub use refusal::{Refusal, RefusalReason};
 pub use request::{Request, RequestAction, RequestError, RequestOptions, Target};
 pub use router::Router;
-pub use timeouts::get_max_transfer_duration;
+pub use timeouts::{MIN_PROBE_TIMEOUT, get_max_transfer_duration};
 pub use writer::{
     Backlog, EntryError, ProvedEntry, QueueLimit, QueuedEntry, Response, SaltSource, Sealer,
     StreamQuery, Transmission, Writer, WriterAction, WriterOptions, get_queue_cost,

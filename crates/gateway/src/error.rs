@@ -120,6 +120,7 @@ impl From<Error> for ApiError {
             | Error::UnsafeChange(_)
             | Error::IncompleteCopy(_)
             | Error::UnknownKey
+            | Error::ForeignEntries
             | Error::NotMember => ErrorCode::PermissionDenied,
             Error::SequencePastHead { .. } => ErrorCode::SequencePastHead,
             Error::TooManyStreams { .. } => ErrorCode::TooManyStreams,

@@ -7,6 +7,7 @@ mod committed_prefixes;
 mod connection;
 mod entry_limit;
 mod error;
+mod export;
 mod metrics;
 mod readiness;
 mod reads;

@@ -21,7 +21,7 @@ use crate::error::{ApiError, ErrorCode};
 use crate::responses::{JsonLine, mark_list, stream_lines};
 use crate::routes::{Gateway, Parsed};
 
-/// Each holds up to three pages of about 2 MiB.
+/// Each holds up to five pages of about 2 MiB, and all share 32 more.
 pub const MAX_RANGE_READS: usize = 64;
 const CHUNK_RECEIPT_COUNT: usize = 64;
 
@@ -80,7 +80,7 @@ impl Gateway {
     }
 }
 
-fn build_time_range(
+pub fn build_time_range(
     since: Option<TimeBound>,
     until: Option<TimeBound>,
 ) -> Result<TimeRange, ApiError> {
@@ -89,7 +89,7 @@ fn build_time_range(
 }
 
 /// Call it before the read, which then treats the range as ended if the header does.
-fn build_range_header(times: TimeRange) -> Option<[(&'static str, &'static str); 1]> {
+pub fn build_range_header(times: TimeRange) -> Option<[(&'static str, &'static str); 1]> {
     times
         .until
         .map(|_| [("nuvale-time-range", if times.has_ended() { "complete" } else { "open" })])
@@ -244,7 +244,7 @@ pub async fn get_epochs(State(gateway): State<Arc<Gateway>>) -> Result<Response,
 }
 
 /// Reads the first page before the status is sent, so that most failures get one of their own.
-async fn stream_pages(
+pub async fn stream_pages(
     gateway: &Gateway,
     connection: Arc<ConnectionState>,
     pages: impl Stream<Item = anyhow::Result<Vec<u8>>> + Send + 'static,

@@ -89,6 +89,7 @@ pub fn build_router(gateway: Arc<Gateway>) -> Router {
             get(reads::list_receipts).put(appends::put_entries),
         )
         .route("/v1/entries", get(reads::read_entries))
+        .route("/v1/export", get(crate::export::export_entries))
         .route_layer(map_request(require_chunked_coding));
     streamed_routes
         .route("/v1/streams", get(reads::list_streams))

@@ -1,22 +1,20 @@
 //! `nuvale export`.
 
-use std::io::Write;
 use std::pin::pin;
 
-use anyhow::{Context, bail};
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
-use futures::{StreamExt, TryStreamExt, stream};
-use nuvale_client::{Client, MemberReader, Reader, TimeRange};
-use nuvale_types::{BlockTime, ClientRole, Entry, MemberId, Position};
+use anyhow::Context;
+use futures::future::OptionFuture;
+use nuvale_client::{CSV_HEADER, ExportOptions, RowFormat, format_rows};
+use nuvale_types::{MemberId, Position};
 
 use crate::options::ClientOptions;
-use crate::output::{is_stdout_closed, print_in_parallel, print_line, start_progress_bar};
+use crate::output::{
+    is_stdout_closed, print_in_parallel, print_line, start_progress_bar, start_progress_counter,
+    wait_until_stdout_closes,
+};
+use crate::runtime::{exit_on_repeated_signal, listen_for_shutdown};
 use crate::session::Session;
 use crate::time_options::TimeOptions;
-
-/// The pages whose times are being fetched while an earlier one is printed.
-const PIPELINED_PAGE_COUNT: usize = 3;
 
 /// Print verified entries as a table, for a database or a spreadsheet
 #[derive(clap::Args)]
@@ -24,11 +22,18 @@ const PIPELINED_PAGE_COUNT: usize = 3;
 The columns are position, recorded_at, member_id, stream_id, sequence and payload_base64. A member
 exports its own entries, and an auditor everyone's.
 
-Example:
+Examples:
+  nuvale export --from 1200 --follow
   nuvale export --key ledger/auditor.key --since 2027-01-08 --until 2027-01-09 --format csv > day.csv")]
 pub struct Arguments {
     #[command(flatten)]
     times: TimeOptions,
+    /// The first position. To resume, give the one after the last row
+    #[arg(long, value_name = "P", default_value = "0")]
+    from: Position,
+    /// Wait for new entries, until the range of --until is complete or SIGINT or SIGTERM arrives
+    #[arg(long)]
+    follow: bool,
     /// Only this member's entries
     #[arg(long, value_name = "M")]
     member: Option<MemberId>,
@@ -45,114 +50,39 @@ enum Format {
     Csv,
 }
 
-type Row = ((Position, Entry), BlockTime);
-
-pub async fn run(Arguments { times, member, format, client }: Arguments) -> anyhow::Result<()> {
-    let times = times.get_range()?;
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { times, from, follow, member: member_id, format, client } = arguments;
+    let times = times.get_range_to_follow(follow)?;
     let mut session = Session::open(&client).await?;
-    let client = session.client.clone();
-    let source = Source::open(&client, member, times).await?;
-    let progress = &start_progress_bar("entries");
-    let pages = stream::try_unfold(source, async |mut source| {
-        // The request must make progress while this thread is blocked on stdout.
-        let (page, source) =
-            tokio::spawn(async move { (source.read_page().await, source) }).await?;
-        let Some(entries) = page? else { return anyhow::Ok(None) };
-        progress.inc(entries.len() as u64);
-        progress.set_length(progress.position() + source.count_remaining_entries());
-        Ok(Some((entries, source)))
-    });
-    let tables = pages.map_ok(|entries| {
-        let client = client.clone();
-        let task = tokio::spawn(async move {
-            let positions = Vec::from_iter(entries.iter().map(|(position, _)| *position));
-            let times = client.get_block_times(&positions).await?;
-            anyhow::Ok(Vec::from_iter(entries.into_iter().zip(times)))
-        });
-        async { task.await? }
-    });
-    // The last table gives an export without rows its header.
-    let mut tables =
-        pin!(tables.try_buffered(PIPELINED_PAGE_COUNT).chain(stream::iter([Ok(Vec::new())])));
-    let mut needs_header = format == Format::Csv;
-    while !is_stdout_closed()
-        && let Some(rows) = tables.try_next().await.context("the export is incomplete")?
-    {
-        let size = rows.last().map_or(0, |((position, _), _)| position.next().0);
-        session.save_checkpoint_covering(size).await?;
-        if std::mem::take(&mut needs_header) {
-            print_line("position,recorded_at,member_id,stream_id,sequence,payload_base64")?;
-        }
+    let mut reader = session.client.export(ExportOptions { member_id, from, times, follow });
+    let progress = if follow { start_progress_counter } else { start_progress_bar }("entries");
+    let shutdown = follow.then(listen_for_shutdown).transpose()?;
+    if follow {
+        exit_on_repeated_signal()?;
+    }
+    let mut shutdown = pin!(OptionFuture::from(shutdown));
+    let mut closed_stdout = pin!(wait_until_stdout_closes());
+    let (mut header, format) = match format {
+        Format::Jsonl => (None, RowFormat::JsonLines),
+        Format::Csv => (Some(CSV_HEADER), RowFormat::Csv),
+    };
+    while !is_stdout_closed() {
+        let rows = tokio::select! {
+            biased;
+            _ = &mut shutdown, if follow => None,
+            () = &mut closed_stdout => None,
+            rows = reader.next_page() => rows.context("the export is incomplete")?,
+        };
+        let last_row = rows.as_ref().and_then(|rows| rows.last());
+        session.save_checkpoint_covering(last_row.map_or(0, |row| row.position.next().0)).await?;
+        header.take().map(print_line).transpose()?;
+        let Some(rows) = rows else { break };
+        progress.inc(rows.len() as u64);
+        progress.set_length(reader.estimate_total_count());
         print_in_parallel(&rows, |rows, buffer| {
-            rows.iter()
-                .try_for_each(|row| format_row(buffer, row, format))
-                .map_err(serde_json::Error::io)
+            format_rows(rows, format, buffer);
+            Ok(())
         })?;
     }
     Ok(())
-}
-
-enum Source {
-    Ledger(Box<Reader>),
-    Member(MemberReader),
-}
-
-impl Source {
-    async fn open(
-        client: &Client,
-        member: Option<MemberId>,
-        times: TimeRange,
-    ) -> anyhow::Result<Self> {
-        let (member, start) = match client.get_role().await? {
-            ClientRole::Auditor(_) => (member, Position(0)),
-            ClientRole::Member(own_id) if member.is_none_or(|member_id| member_id == own_id) => {
-                (Some(own_id), client.cluster().get_epochs().get_member_start(own_id))
-            }
-            _ => bail!("only a member and the auditors may export that member's entries"),
-        };
-        // C7: where an older ledger reused the member's ID, its streams start with another's entries.
-        Ok(match member.filter(|_| start == Position(0)) {
-            Some(member_id) => Self::Member(client.read_member(member_id, times).await?),
-            None => {
-                Self::Ledger(client.read_range(start, u64::MAX, 0).restrict_to_times(times).into())
-            }
-        })
-    }
-
-    async fn read_page(&mut self) -> anyhow::Result<Option<Vec<(Position, Entry)>>> {
-        Ok(match self {
-            Self::Ledger(reader) => reader.next_page().await?.map(|page| {
-                page.leaves.into_iter().filter_map(|it| Some((it.position, it.entry?))).collect()
-            }),
-            Self::Member(reader) => Some(reader.next_page().await?).filter(|it| !it.is_empty()),
-        })
-    }
-
-    fn count_remaining_entries(&self) -> u64 {
-        match self {
-            Self::Ledger(reader) => reader.count_remaining_leaves(),
-            Self::Member(reader) => reader.count_remaining_entries(),
-        }
-    }
-}
-
-/// No value has a character that JSON or CSV must escape.
-fn format_row(buffer: &mut Vec<u8>, row: &Row, format: Format) -> std::io::Result<()> {
-    let ((position, Entry { member_id, stream_id, sequence, payload, .. }), time) = row;
-    let payload = BASE64_STANDARD.encode(payload);
-    match format {
-        Format::Jsonl => writeln!(
-            buffer,
-            "{{\"position\":{position},\"recorded_at\":\"{time}\",\"member_id\":{member_id},\
-             \"stream_id\":{stream_id},\"sequence\":{sequence},\"payload_base64\":\"{payload}\"}}"
-        ),
-        Format::Csv => {
-            // A spreadsheet evaluates a cell that starts with `+`. No UTF-8 text is encoded so.
-            let prefix = if payload.starts_with('+') { "'" } else { "" };
-            writeln!(
-                buffer,
-                "{position},{time},{member_id},{stream_id},{sequence},{prefix}{payload}"
-            )
-        }
-    }
 }

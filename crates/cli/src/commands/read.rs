@@ -37,8 +37,8 @@ pub struct Arguments {
     /// Print a checkpoint line after each page, so that the output verifies even if the process is killed
     #[arg(long)]
     page_checkpoints: bool,
-    /// Wait for new entries, until --count is reached or SIGINT or SIGTERM arrives
-    #[arg(long, conflicts_with = "until")]
+    /// Wait for new entries, until --count is reached, the range of --until is complete, or SIGINT or SIGTERM arrives
+    #[arg(long)]
     follow: bool,
     #[command(flatten)]
     times: TimeOptions,
@@ -130,7 +130,7 @@ impl PagePrinter {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { from, count, min_size, page_checkpoints, follow, times, client } = arguments;
-    let (count, times) = (count.unwrap_or(u64::MAX), times.get_range()?);
+    let (count, times) = (count.unwrap_or(u64::MAX), times.get_range_to_follow(follow)?);
     let mut session = Session::open(&client).await?;
     let mut printer = PagePrinter {
         has_page_checkpoints: page_checkpoints,

@@ -101,6 +101,10 @@ impl Query for EntryQuery {
     fn iter_item_costs(page: &Self::Page) -> impl ExactSizeIterator<Item = usize> {
         page.iter().map(|entry| get_queue_cost(&entry.payload))
     }
+
+    fn get_committed_end(&self, _: &Client, range_end: u64) -> u64 {
+        if self.is_range_committed { range_end } else { 0 }
+    }
 }
 
 impl Node {

@@ -188,6 +188,10 @@ impl Query for LeafQuery {
         self.min_size
     }
 
+    fn get_committed_end(&self, client: &Client, range_end: u64) -> u64 {
+        range_end.min(client.get_highest_checkpoint().size)
+    }
+
     fn find_end(&self, page: &Page) -> Option<u64> {
         (self.end != LedgerEnd::Follow).then(|| page.certificate.checkpoint().size)
     }

@@ -1,17 +1,13 @@
 //! Reads by position: one page, a range, or the leaves of a time range.
 
-use std::time::Duration;
-
 use nuvale_types::{Position, VerifiedCertificate};
 
 use super::leaf_query::{LeafQuery, LedgerEnd, Page};
 use super::pager::Pager;
+use super::position_search::PositionSearch;
 use super::query::PageRequest;
 use super::times::TimeRange;
 use crate::{Client, Error};
-
-/// How often a follower searches again while the ledger has no entry in its time range.
-const TIME_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Client {
     /// Reads up to `count` leaves from a prefix that extends the highest checkpoint and has at least
@@ -34,41 +30,22 @@ impl Client {
     pub fn follow(&self, from: Position, count: u64, min_size: u64) -> Reader {
         Reader::new(self, from, count, LeafQuery { min_size, end: LedgerEnd::Follow })
     }
-
-    /// Waits without a timeout for a ledger of `min_size` leaves, and returns its size. It reads no leaf,
-    /// which may be archived.
-    async fn wait_for_size(&self, min_size: u64) -> Result<u64, Error> {
-        let [long_poll, query] = [min_size, 0].map(LeafQuery::from_any_node);
-        loop {
-            let page = self.poll_page(&long_poll, &query, PageRequest::new(0, 0)).await?;
-            if page.certificate.checkpoint().size >= min_size {
-                return Ok(page.certificate.checkpoint().size);
-            }
-        }
-    }
 }
 
-/// Reads a range page by page, with no gap or repeat when it changes nodes. It fetches one page
-/// ahead of its caller.
+/// Reads a range page by page, with no gap or repeat when it changes nodes. It fetches up to 8
+/// pages ahead of its caller.
 pub struct Reader {
     pager: Pager<LeafQuery>,
     query: LeafQuery,
-    search: Option<TimeSearch>,
+    /// With the number of leaves that it may still find.
+    search: Option<(PositionSearch, u64)>,
     first_certificate: Option<VerifiedCertificate>,
-}
-
-/// What remains to be found of a reader's time range.
-#[derive(Clone, Copy)]
-struct TimeSearch {
-    times: TimeRange,
-    /// Earlier positions are excluded, or were searched already.
-    start: u64,
-    remaining_count: u64,
 }
 
 impl Reader {
     fn new(client: &Client, from: Position, count: u64, query: LeafQuery) -> Self {
-        let mut pager = Pager::with_prefetch(client.clone(), query);
+        let mut pager = Pager::new(client.clone(), query);
+        pager.enable_prefetch();
         pager.push_ranges(Some(from.0..from.0.saturating_add(count)));
         Self { pager, query, search: None, first_certificate: None }
     }
@@ -81,7 +58,8 @@ impl Reader {
         let remaining_count = self.count_remaining_leaves();
         if times.is_bounded() && remaining_count > 0 {
             let start = self.pager.take_ranges()[0].start;
-            self.search = Some(TimeSearch { times, start, remaining_count });
+            let is_following = self.query.end == LedgerEnd::Follow;
+            self.search = Some((PositionSearch { times, start, is_following }, remaining_count));
         }
         self
     }
@@ -91,36 +69,22 @@ impl Reader {
         self.pager.count_remaining_items()
     }
 
-    /// Queues the next positions of the time range. A follower waits for a new leaf or the range's end.
-    async fn continue_search(&mut self, mut search: TimeSearch) -> Result<(), Error> {
-        let (client, times) = (&self.pager.client, search.times);
+    /// Queues the next positions of the time range.
+    async fn continue_search(
+        &mut self,
+        (search, mut remaining_count): (PositionSearch, u64),
+    ) -> Result<(), Error> {
+        let client = &self.pager.client;
         if self.query.min_size > client.get_highest_checkpoint().size {
             client.read(Position(0), 0, self.query.min_size).await?;
         }
-        let (remaining_duration, mut searched_size) = (times.get_remaining_duration(), None);
-        let ranges = if self.query.end == LedgerEnd::Follow && !remaining_duration.is_zero() {
-            let wait = client.wait_for_size(search.start.saturating_add(1));
-            let Ok(size) = tokio::time::timeout(remaining_duration, wait).await else {
-                return Ok(());
-            };
-            searched_size = Some(size?);
-            let ranges = client.search_positions(times, searched_size).await?;
-            if ranges.is_empty() {
-                tokio::time::sleep(TIME_POLL_INTERVAL).await;
-            }
-            ranges
-        } else {
-            client.find_positions(times).await?
-        };
+        let (ranges, later_search) = search.find_ranges(client).await?;
         for range in ranges {
-            let start = range.start.max(search.start);
-            let count = range.end.saturating_sub(start).min(search.remaining_count);
-            self.pager.push_ranges((count > 0).then_some(start..start + count));
-            (search.start, search.remaining_count) =
-                (start + count, search.remaining_count - count);
+            let count = (range.end - range.start).min(remaining_count);
+            self.pager.push_ranges((count > 0).then_some(range.start..range.start + count));
+            remaining_count -= count;
         }
-        self.search = (searched_size.filter(|_| search.remaining_count > 0))
-            .map(|start| TimeSearch { start, ..search });
+        self.search = later_search.filter(|_| remaining_count > 0).zip(Some(remaining_count));
         Ok(())
     }
 

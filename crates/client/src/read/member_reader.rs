@@ -1,12 +1,16 @@
 //! Reads one member's entries in the order of their positions, and none of the other members'.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use nuvale_types::{Entry, MemberId, Position};
+use nuvale_types::{Entry, MemberId, Position, StreamId};
+use tokio::time::Instant;
 
 use super::entry_query::CertificateChoice;
+use super::position_search::PositionSearch;
 use super::receipt_reader::StreamPager;
+use super::sequence_search::SequenceSearch;
 use super::times::TimeRange;
 use crate::{Client, Error};
 
@@ -19,6 +23,8 @@ const TOTAL_PAGE_BYTES: usize = 32 << 20;
 /// ...and each gets room for several entries. With one, the merge would take a round trip per entry.
 const MIN_PAGE_BYTES: usize = 256 << 10;
 const MAX_CONCURRENT_STREAMS: usize = 16;
+/// Each search of a follower asks a quorum about every stream.
+const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Client {
     /// Merges the streams of `member_id`. A member reads its own entries, and an auditor anyone's.
@@ -27,20 +33,38 @@ impl Client {
         member_id: MemberId,
         times: TimeRange,
     ) -> Result<MemberReader, Error> {
-        let readers = self.list_stream_pagers(member_id, times, CertificateChoice::Newest).await?;
-        let build_stream =
-            |reader| BufferedStream { reader, buffer: VecDeque::new(), average_payload_bytes: 1 };
-        Ok(MemberReader {
+        self.search_member(member_id, PositionSearch { times, start: 0, is_following: false }).await
+    }
+
+    pub(super) async fn search_member(
+        &self,
+        member_id: MemberId,
+        search: PositionSearch,
+    ) -> Result<MemberReader, Error> {
+        self.check_member(member_id).await?;
+        let mut reader = MemberReader {
             client: self.clone(),
-            streams: readers.into_iter().map(build_stream).collect(),
+            member_id,
+            search: None,
+            next_search_time: Instant::now(),
+            end_sequences: HashMap::new(),
+            streams: Vec::new(),
             max_concurrent_streams: MAX_CONCURRENT_STREAMS,
             has_short_pages: false,
-        })
+        };
+        reader.continue_search(search).await?;
+        Ok(reader)
     }
 }
 
 pub struct MemberReader {
     client: Client,
+    member_id: MemberId,
+    /// For the positions after those of `streams`.
+    search: Option<PositionSearch>,
+    next_search_time: Instant,
+    /// Where the next search of each stream starts.
+    end_sequences: HashMap<StreamId, u64>,
     streams: Vec<BufferedStream>,
     max_concurrent_streams: usize,
     /// Whether pages are limited to [`MIN_PAGE_BYTES`], because a longer one has timed out alone.
@@ -99,8 +123,16 @@ impl BufferedStream {
 impl MemberReader {
     /// Returns no entries after the last. After an error, the next call continues at the same entry.
     pub async fn next_page(&mut self) -> Result<Vec<(Position, Entry)>, Error> {
-        self.refill_buffers().await?;
-        self.streams.retain(|stream| !stream.buffer.is_empty());
+        loop {
+            self.refill_buffers().await?;
+            for BufferedStream { reader, .. } in
+                self.streams.extract_if(.., |it| it.buffer.is_empty())
+            {
+                self.end_sequences.insert(reader.stream.stream_id, reader.end_sequence);
+            }
+            let Some(search) = self.search.filter(|_| self.streams.is_empty()) else { break };
+            self.continue_search(search).await?;
+        }
 
         // A stream's unread entries may precede anything above its last buffered one.
         let unfinished = self.streams.iter().filter(|it| !it.reader.is_finished());
@@ -112,6 +144,28 @@ impl MemberReader {
         }
         page.sort_by_key(|(position, _)| *position);
         Ok(page)
+    }
+
+    async fn continue_search(&mut self, search: PositionSearch) -> Result<(), Error> {
+        if search.is_following {
+            tokio::time::sleep_until(self.next_search_time).await;
+            self.next_search_time = Instant::now() + MIN_SEARCH_INTERVAL;
+        }
+        let (client, member_id) = (&self.client, self.member_id);
+        let (positions, later_search) = search.find_ranges(client).await?;
+        let searches = client.list_sequence_searches(member_id, search.times, positions).await?;
+        let build_stream = |mut search: SequenceSearch| {
+            search.from_sequence = *self.end_sequences.get(&search.stream.stream_id).unwrap_or(&0);
+            let reader = StreamPager::new(search, CertificateChoice::Newest);
+            BufferedStream { reader, buffer: VecDeque::new(), average_payload_bytes: 1 }
+        };
+        self.streams = searches.into_iter().map(build_stream).collect();
+        self.search = later_search;
+        // Several streams are read concurrently already.
+        if let [stream] = &mut self.streams[..] {
+            stream.reader.pager.enable_prefetch();
+        }
+        Ok(())
     }
 
     /// Divides the bytes that the completely read streams do not hold among the others.

@@ -11,12 +11,15 @@
 
 mod cutoff;
 mod entry_query;
+mod export;
 mod leaf_query;
 mod leaf_reader;
 mod lines;
 mod member_reader;
 mod page_limit;
 mod pager;
+mod position_search;
+mod prefetch;
 mod query;
 mod receipt_reader;
 mod receipt_times;
@@ -30,6 +33,9 @@ mod time_bound;
 mod times;
 
 pub(crate) use self::entry_query::{CertificateChoice, get_requested_count};
+pub use self::export::{
+    CSV_HEADER, DatedEntry, ExportOptions, ExportReader, RowFormat, format_rows,
+};
 pub use self::leaf_query::{Leaf, Page};
 pub use self::leaf_reader::Reader;
 pub use self::lines::{CheckpointLine, format_leaves};

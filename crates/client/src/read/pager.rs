@@ -5,16 +5,12 @@ mod tests;
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::{Duration, Instant};
-
-use tokio::task::JoinSet;
+use std::time::Duration;
 
 use super::page_limit::PageCountLimit;
+use super::prefetch::{Prefetch, read_timed_page};
 use super::query::{PageRequest, Query};
 use crate::{Client, Error};
-
-/// A result of [`Client::read_page`], with its duration.
-type TimedPage<Q> = (Result<<Q as Query>::Page, Error>, Duration);
 
 /// After an error or a cancellation, the next call continues at the same index.
 pub(super) struct Pager<Q: Query> {
@@ -25,8 +21,8 @@ pub(super) struct Pager<Q: Query> {
     /// The index after the last item that was returned.
     next_index: u64,
     page_limit: PageCountLimit,
-    /// Present if the pager reads one page ahead of its caller. It has that request once it has started.
-    prefetch: Option<JoinSet<TimedPage<Q>>>,
+    /// Present if the pager reads ahead of its caller.
+    prefetch: Option<Prefetch<Q>>,
 }
 
 impl<Q: Query> Pager<Q> {
@@ -35,9 +31,9 @@ impl<Q: Query> Pager<Q> {
         Self { client, query, ranges, next_index, page_limit, prefetch }
     }
 
-    /// For a caller that passes the same `max_count` for every page.
-    pub fn with_prefetch(client: Client, query: Q) -> Self {
-        Self { prefetch: Some(JoinSet::new()), ..Self::new(client, query) }
+    /// From now on, a changed `max_count` does not apply to the pages that are requested already.
+    pub fn enable_prefetch(&mut self) {
+        self.prefetch = Some(Prefetch::default());
     }
 
     /// Each range yields at least one page, which has no item if the range is empty.
@@ -45,9 +41,9 @@ impl<Q: Query> Pager<Q> {
         self.ranges.extend(ranges);
     }
 
-    /// Removes the ranges, and cancels the request for their next page.
+    /// Removes the ranges, and cancels the requests for their pages.
     pub fn take_ranges(&mut self) -> VecDeque<Range<u64>> {
-        self.prefetch.iter_mut().for_each(|prefetch| *prefetch = JoinSet::new());
+        self.prefetch.iter_mut().for_each(Prefetch::cancel_requests);
         std::mem::take(&mut self.ranges)
     }
 
@@ -86,9 +82,7 @@ impl<Q: Query> Pager<Q> {
         let Some(request) = self.build_request(max_count) else { return Ok(None) };
         self.start_prefetch(max_count);
         let (page, duration) = match &mut self.prefetch {
-            Some(prefetch) => {
-                prefetch.join_next().await.and_then(Result::ok).ok_or(Error::Shutdown)?
-            }
+            Some(prefetch) => prefetch.take_page().await,
             None => read_timed_page(&self.client, &self.query, request).await,
         };
         let page = page?;
@@ -105,10 +99,9 @@ impl<Q: Query> Pager<Q> {
 
     fn start_prefetch(&mut self, max_count: u64) {
         if let Some(request) = self.build_request(max_count)
-            && let Some(prefetch) = self.prefetch.as_mut().filter(|it| it.is_empty())
+            && let Some(prefetch) = &mut self.prefetch
         {
-            let (client, query) = (self.client.clone(), self.query.clone());
-            prefetch.spawn(async move { read_timed_page(&client, &query, request).await });
+            prefetch.start_requests(&self.client, &self.query, request);
         }
     }
 
@@ -121,15 +114,7 @@ impl<Q: Query> Pager<Q> {
         self.next_index = range.start;
         if item_count == 0 || range.is_empty() {
             self.ranges.pop_front();
+            self.prefetch.iter_mut().for_each(Prefetch::cancel_requests);
         }
     }
-}
-
-async fn read_timed_page<Q: Query>(
-    client: &Client,
-    query: &Q,
-    request: PageRequest,
-) -> TimedPage<Q> {
-    let start_time = Instant::now();
-    (client.read_page(query, request).await, start_time.elapsed())
 }

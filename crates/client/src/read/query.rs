@@ -83,6 +83,11 @@ pub(super) trait Query: Clone + Send + Sync + 'static {
         0
     }
 
+    /// The index up to which the range is known to have items, so that its pages can be fetched concurrently.
+    fn get_committed_end(&self, _client: &Client, _range_end: u64) -> u64 {
+        0
+    }
+
     /// An index that `page` shows to be at or beyond the end of the read.
     fn find_end(&self, _page: &Self::Page) -> Option<u64> {
         None

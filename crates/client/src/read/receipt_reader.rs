@@ -1,5 +1,7 @@
 //! Reads the receipts of one stream, page by page.
 
+use std::ops::Range;
+
 use nuvale_types::{MemberId, Receipt, StreamKey};
 
 use super::entry_query::{CertificateChoice, EntryQuery};
@@ -34,50 +36,58 @@ impl Client {
         member_id: MemberId,
         times: TimeRange,
     ) -> Result<Vec<ReceiptReader>, Error> {
-        let pagers = self.list_stream_pagers(member_id, times, CertificateChoice::Earliest).await?;
-        Ok(pagers.into_iter().map(ReceiptReader).collect())
+        let positions = self.find_positions(times).await?;
+        let searches = self.list_sequence_searches(member_id, times, positions).await?;
+        let pagers =
+            searches.into_iter().map(|it| StreamPager::new(it, CertificateChoice::Earliest));
+        Ok(pagers.map(ReceiptReader).collect())
     }
 
-    pub(super) async fn list_stream_pagers(
+    /// `positions` are those of `times`, and are found first, so the list has every stream with an entry there.
+    pub(super) async fn list_sequence_searches(
         &self,
         member_id: MemberId,
         times: TimeRange,
-        choice: CertificateChoice,
-    ) -> Result<Vec<StreamPager>, Error> {
-        // In this order, the list has every stream that starts within the range.
-        let positions = self.find_positions(times).await?;
-        let build_pager = |stream_id| {
-            let (stream, positions) = (StreamKey { member_id, stream_id }, Some(positions.clone()));
-            let search = SequenceSearch {
-                client: self.clone(),
-                stream,
-                from_sequence: 0,
-                max_count: None,
-                times,
-                positions,
-            };
-            StreamPager::new(search, choice)
+        positions: Vec<Range<u64>>,
+    ) -> Result<Vec<SequenceSearch>, Error> {
+        let build_search = |stream_id| SequenceSearch {
+            client: self.clone(),
+            stream: StreamKey { member_id, stream_id },
+            from_sequence: 0,
+            max_count: None,
+            times,
+            positions: Some(positions.clone()),
         };
-        Ok(self.list_streams(member_id).await?.into_iter().map(build_pager).collect())
+        Ok(self.list_streams(member_id).await?.into_iter().map(build_search).collect())
     }
 }
 
 /// A pager that searches for its ranges before its first page.
 pub(super) struct StreamPager {
     pub pager: Pager<EntryQuery>,
+    pub stream: StreamKey,
+    /// The sequence number after the ranges, once the search has finished.
+    pub end_sequence: u64,
     search: Option<SequenceSearch>,
 }
 
 impl StreamPager {
-    fn new(search: SequenceSearch, choice: CertificateChoice) -> Self {
+    pub fn new(search: SequenceSearch, choice: CertificateChoice) -> Self {
         let query = EntryQuery { stream: search.stream, choice, is_range_committed: true };
-        Self { pager: Pager::new(search.client.clone(), query), search: Some(search) }
+        let (stream, end_sequence) = (search.stream, search.from_sequence);
+        Self {
+            pager: Pager::new(search.client.clone(), query),
+            stream,
+            end_sequence,
+            search: Some(search),
+        }
     }
 
     /// Cancel safe.
     pub async fn finish_search(&mut self) -> Result<(), Error> {
         if let Some(search) = &self.search {
             let ranges = Box::pin(search.find_sequences()).await?;
+            self.end_sequence = ranges.last().map_or(self.end_sequence, |range| range.end);
             self.pager.push_ranges(ranges.into_iter().filter(|range| !range.is_empty()));
             self.search = None;
         }

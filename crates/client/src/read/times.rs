@@ -72,6 +72,15 @@ impl Client {
             return self.find_complete_positions(times).await;
         }
         let size = self.fetch_highest_certificate(u64::MAX).await?.checkpoint().size;
+        self.search_prefix(times, size).await
+    }
+
+    /// The positions within `times` among the first `size`.
+    pub(super) async fn search_prefix(
+        &self,
+        times: TimeRange,
+        size: u64,
+    ) -> Result<Vec<Range<u64>>, Error> {
         match times.is_bounded() {
             true => self.search_positions(times, Some(size)).await,
             false => Ok(Vec::from_iter(Some(0..size))),

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::FutureExt;
 use nuvale_types::MemberId;
 use nuvale_types::fixtures::{build_configuration, derive_member_key};
+use parking_lot::Mutex;
 
 use super::*;
 use crate::client::Node;
@@ -17,6 +18,8 @@ const MAX_PAGE_LENGTH: u64 = 3;
 #[derive(Clone, Default)]
 struct IndexQuery {
     is_confirmation_failing: Arc<AtomicBool>,
+    /// Each item that was sent, in that order.
+    sent_items: Arc<Mutex<Vec<u64>>>,
 }
 
 impl Query for IndexQuery {
@@ -34,7 +37,9 @@ impl Query for IndexQuery {
         request: PageRequest,
     ) -> Result<Range<u64>, NodeError> {
         tokio::task::yield_now().await;
-        Ok(request.start..ITEM_COUNT.min(request.start + request.max_count.min(MAX_PAGE_LENGTH)))
+        let end = ITEM_COUNT.min(request.start + request.max_count.min(MAX_PAGE_LENGTH));
+        self.sent_items.lock().extend(request.start..end);
+        Ok(request.start..end)
     }
 
     async fn verify_page(
@@ -60,7 +65,12 @@ impl Query for IndexQuery {
     }
 
     fn iter_item_costs(page: &Vec<u64>) -> impl ExactSizeIterator<Item = usize> {
-        page.iter().map(|_| 1)
+        // From index 10 on, the prefetch requests shorter and longer pages than the node's in turn.
+        page.iter().map(|index| if index / 10 % 2 == 1 { 700 << 10 } else { 200 << 10 })
+    }
+
+    fn get_committed_end(&self, _: &Client, range_end: u64) -> u64 {
+        range_end.min(ITEM_COUNT)
     }
 }
 
@@ -68,8 +78,11 @@ impl Query for IndexQuery {
 fn build_pagers(ranges: &[Range<u64>]) -> [Pager<IndexQuery>; 2] {
     let cluster = Cluster::new(build_configuration(4, 1)).unwrap();
     let client = Client::new(cluster, derive_member_key(MemberId(0)), ClientOptions::default());
-    [Pager::new, Pager::with_prefetch].map(|build_pager| {
-        let mut pager = build_pager(client.clone(), IndexQuery::default());
+    [false, true].map(|has_prefetch| {
+        let mut pager = Pager::new(client.clone(), IndexQuery::default());
+        if has_prefetch {
+            pager.enable_prefetch();
+        }
         pager.push_ranges(ranges.to_vec());
         pager
     })
@@ -111,4 +124,33 @@ async fn a_rewind_repeats_items_within_a_range_and_at_its_end() {
         }
         assert_eq!(read_all_pages(&mut pager).await.concat(), [4, 7, 8]);
     }
+}
+
+#[tokio::test]
+async fn concurrent_pages_of_any_length_yield_each_item_once_and_in_order() {
+    let [_, mut pager] = build_pagers(&[0..57, 60..u64::MAX]);
+    let expected = Vec::from_iter((0..57).chain(60..ITEM_COUNT));
+    assert_eq!(read_all_pages(&mut pager).await.concat(), expected);
+    let mut sent_items = pager.query.sent_items.lock().clone();
+    assert!(!sent_items.is_sorted(), "no page was requested before an earlier one");
+    sent_items.sort_unstable();
+    assert_eq!(sent_items, expected);
+}
+
+#[tokio::test]
+async fn a_failure_among_concurrent_pages_skips_no_item() {
+    let [_, mut pager] = build_pagers(&[0..50, 50..ITEM_COUNT]);
+    let (mut items, mut failure_count) = (Vec::new(), 0);
+    for call_index in 1.. {
+        if call_index % 12 == 0 {
+            pager.query.is_confirmation_failing.store(true, Ordering::Relaxed);
+        }
+        match pager.next_page(u64::MAX).await {
+            Ok(Some(page)) => items.extend(page),
+            Ok(None) => break,
+            Err(_) => failure_count += 1,
+        }
+    }
+    assert!(failure_count > 1);
+    assert_eq!(items, Vec::from_iter(0..ITEM_COUNT));
 }

@@ -1,0 +1,116 @@
+"""Exports that resume and follow, through the SDK, the command line and the gateway."""
+
+import asyncio
+import base64
+import json
+import random
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta, timezone
+
+import pytest
+
+import nuvale
+
+from gateway_support import Gateway
+from support import BINARY, run_command
+
+
+def list_entries(pages):
+    return [(entry.position, entry.payload) for page in pages for entry in page]
+
+
+def parse_rows(lines):
+    rows = map(json.loads, lines)
+    return [(row["position"], base64.b64decode(row["payload_base64"])) for row in rows]
+
+
+def build_command(cluster, *arguments):
+    identity = "--cluster", cluster.directory, "--key", cluster.get_key_file(), "--timeout", "60s"
+    return [BINARY, *arguments, *identity]
+
+
+def test_an_export_of_many_uneven_pages_resumes_at_any_position(cluster):
+    generator = random.Random(1)
+    writers = [cluster.create_client(member_id).open_stream() for member_id in (0, 1)]
+    receipts = []
+    for length, count in [(10, 20_000), (60_000, 150), (900, 9_000), (30_000, 200), (1, 9_000)]:
+        for writer in writers:
+            receipts += writer.append_many(generator.randbytes(length) for _ in range(count))
+    everything = [(receipt.position, receipt.payload) for receipt in receipts]
+    own = [(it.position, it.payload) for it in receipts if it.member_id == 0]
+    client = cluster.create_client()
+    auditor = nuvale.Client(nuvale.Cluster(cluster.cluster_file), cluster.directory / "auditor.key")
+    assert list_entries(auditor.export()) == everything
+    assert list_entries(auditor.export(len(everything) - 7)) == everything[-7:]
+    assert list_entries(client.export()) == own
+    assert [(it.position, it.payload) for it in client.read() if it.kind == "entry"] == own
+
+    start = own[20_100][0]
+    assert list_entries(auditor.export(start, member_id=0)) == own[20_100:]
+    output = run_command(*build_command(cluster, "export", "--from", start))
+    assert parse_rows(output.splitlines()) == own[20_100:]
+    gateway = Gateway(cluster).start_process()
+    response = gateway.send_request("GET", f"/export?from={start}")
+    assert parse_rows(response.body.splitlines()) == own[20_100:]
+    assert gateway.send_request("GET", "/export?member_id=1&follow=true").status == 403
+    with pytest.raises(nuvale.RefusedError, match="only a member and the auditors"):
+        next(client.export(member_id=1))
+
+
+def test_followers_get_the_entries_of_new_streams_and_end_when_the_range_is_complete(cluster):
+    client, other_writer = cluster.create_client(), cluster.create_client(1).open_stream()
+    gateway = Gateway(cluster).start_process()
+    start = client.open_stream(0).append(b"skipped").position + 1
+    until = datetime.now(timezone.utc).replace(microsecond=0) + timedelta(seconds=8)
+    bound = until.isoformat().replace("+00:00", "Z")
+
+    async def follow_with_asyncio():
+        async_client = cluster.create_client(client_class=nuvale.AsyncClient)
+        return [page async for page in async_client.export(start, until=until, follow=True)]
+
+    def follow_with_command(name):
+        command = build_command(cluster, name, "--follow", "--from", start, "--until", bound)
+        return [line for line in run_command(*command).splitlines() if "payload_base64" in line]
+
+    path = f"/export?follow=true&from={start}&until={bound}"
+    followers = [
+        lambda: list_entries(client.export(start, until=until, follow=True)),
+        lambda: list_entries(asyncio.run(follow_with_asyncio())),
+        lambda: [
+            (it.position, it.payload) for it in client.follow(start, until=until) if it.payload
+        ],
+        lambda: parse_rows(follow_with_command("export")),
+        lambda: parse_rows(follow_with_command("read")),
+        lambda: parse_rows(gateway.send_request("GET", path).body.splitlines()),
+    ]
+    with ThreadPoolExecutor(len(followers)) as pool:
+        results, receipts, writers = [pool.submit(it) for it in followers], [], {}
+        while datetime.now(timezone.utc) < until + timedelta(seconds=1):
+            stream_id = len(receipts) % (1 + len(receipts).bit_length())
+            if stream_id not in writers:
+                writers[stream_id] = client.open_stream(stream_id)
+            receipts.append(writers[stream_id].append(b"%d" % len(receipts)))
+            other_writer.append(b"of another member")
+    times = client.get_block_times([receipt.position for receipt in receipts])
+    expected = [
+        (it.position, it.payload) for it, time in zip(receipts, times, strict=True) if time < until
+    ]
+    assert 0 < len(expected) < len(receipts)
+    assert [result.result() for result in results] == [expected] * len(followers)
+    dated = [entry.block_time for page in client.export(start) for entry in page]
+    assert dated == times
+
+
+def test_a_following_export_prints_each_entry_at_once_and_exits_0_on_sigterm(cluster):
+    writer = cluster.create_client().open_stream()
+    command = list(map(str, build_command(cluster, "export", "--follow")))
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        try:
+            for payload in [b"first", b"second"]:
+                position = writer.append(payload).position
+                assert parse_rows([process.stdout.readline()]) == [(position, payload)]
+        finally:
+            process.send_signal(signal.SIGTERM)
+    assert process.returncode == 0
