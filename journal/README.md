@@ -1,0 +1,88 @@
+# Journal
+
+Each design record has the problem, every option that was tried with its numbers, and the wrong guesses. A record describes its own time, and the
+[manual](../docs/README.md) describes the present. [bugs/](bugs/) has one note per fixed bug.
+
+## Consensus
+
+- [Protocol](protocol.md)
+- [The model check](model-check.md)
+- [One synchronous write per vote](one-write.md)
+- [Splitting the replica](replica-components.md)
+- [Rejoining with a current, old or empty disk](rejoin.md)
+- [Evidence at any distance](evidence.md)
+- [Format versions](format-versions.md)
+- [Ed25519 lists or BLS multisignatures in certificates](certificate-signatures.md)
+- [The enclave's executable](enclave-executable.md)
+- [What faulty nodes can make the others log and wait for](faulty-load.md)
+- [Catching up](catch-up.md)
+- [Large clusters](large-clusters.md)
+
+## Speed of appends
+
+- [Baseline](baseline.md)
+- [Latency at the peak on one machine](latency.md)
+- [Throughput and overload on one machine](throughput.md)
+- [Data path](data-path.md)
+- [The append path on event loops](event-loops.md)
+- [The transport of appends](append-transport.md)
+- [The cost of signature verification](signatures.md)
+- [Grouping and failover in the client](client-grouping.md)
+- [Thousands of small writers](group-interval.md)
+- [Three connections to each peer](peer-channels.md)
+- [Flow control in the client and the ingress](flow-control.md)
+- [One budget for clients](client-budget.md)
+- [Draining the backlog of an outage](outage-recovery.md)
+- [What the fixes cost together](cost-of-fixes.md)
+
+## Time
+
+- [Block times, and proving when](time.md)
+- [Close records and anchors](close-records.md)
+- [Indexing block times that come from anchors](time-index.md)
+- [Proving the ledger's size at a time](cutoff-proof.md)
+
+## Storage and history
+
+- [Storage: the write path, the indexes and recovery](storage.md)
+- [The archive](archive.md)
+- [An operator initializes each archive](archive-ownership.md)
+- [One layout, and derived data after a restore](backup.md)
+- [The disk reserve](disk-reserve.md)
+- [Joining from a snapshot](joining.md)
+- [Costs that grew with the ledger's age](ledger-age.md)
+- [One representation of a lost range](lost-ranges.md)
+- [A wipe that checks](wipe.md)
+- [Disaster recovery](disaster-recovery.md)
+- [A recovery proves its tail, or operators sign that it does not](unproved-tail.md)
+- [Health from recent progress](health.md)
+- [The audit](audit.md)
+
+## Clients
+
+- [The read path](read-path.md)
+- [One pager for every read](read-pager.md)
+- [Concurrent pages, and receipts without their blocks](concurrent-pages.md)
+- [A pinned node supplies data, and confirms nothing](pinned-reads.md)
+- [One true verdict for an incomplete list](list-verdicts.md)
+- [A valid document says nothing false](strict-documents.md)
+- [Printing a million receipts](command-line.md)
+- [Other languages, and the size of receipts](gateway.md)
+- [The Python SDK, and the gaps between the three clients](python-sdk.md)
+
+## Tests
+
+- [The simulator](simulator.md)
+- [One simulator](one-simulator.md)
+- [The timed simulation](timed-simulation.md)
+- [Calibrating the timed simulation](calibration.md)
+- [Long faults in the simulator](long-faults.md)
+- [Simulated changes of `f` and of members, and disasters during a change](simulated-reconfigurations.md)
+- [Fault injection](fault-injection.md)
+- [The load generator and the history checker](load-generator.md)
+- [The independent check](independent-check.md)
+- [Expected failures and the stages of CI](test-stages.md)
+- [Suspected bugs of the clients that did not reproduce](not-reproduced-clients.md)
+- [Suspected consensus bugs that were not reproduced or not fixed](not-reproduced-consensus.md)
+- [Suspected bugs of the operators' commands that are none](not-reproduced-operations.md)
+- [Suspected storage bugs that were not reproduced](not-reproduced-storage.md)
