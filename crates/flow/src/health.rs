@@ -76,8 +76,8 @@ impl ClusterHealth {
         self.lock_nodes().try_take_retry(node_id, now)
     }
 
-    /// Returns whether the writer should leave the node. See [`HedgeDelay::record_receipt`].
-    pub(crate) fn record_receipt(
+    /// Returns whether the writer should leave the node. See [`HedgeDelay::raise_level`].
+    pub(crate) fn raise_hedge_delay(
         &self,
         node_id: NodeId,
         latency: Duration,
@@ -85,13 +85,14 @@ impl ClusterHealth {
     ) -> bool {
         let (max_faulty, mut health) =
             (self.get_committee().quorums().max_faulty, self.lock_nodes());
-        health.hedge_delay.record_receipt(node_id, latency, max_faulty, now)
+        health.hedge_delay.raise_level(node_id, latency, max_faulty, now)
             && health.try_take_retry(node_id, now)
     }
 
-    pub(crate) fn get_hedge_delay(&self, now: Timestamp) -> Duration {
+    pub(crate) fn get_hedge_delay(&self, node_id: NodeId, now: Timestamp) -> Duration {
+        let max_faulty = self.get_committee().quorums().max_faulty;
         let delay = &mut self.lock_nodes().hedge_delay;
-        delay.lower_level(now);
+        delay.lower_level(node_id, max_faulty, now);
         delay.get_duration()
     }
 
@@ -141,7 +142,7 @@ struct NodeHealth {
 pub(crate) struct Health {
     nodes: BTreeMap<NodeId, NodeHealth>,
     pub proximity: Proximity,
-    hedge_delay: HedgeDelay,
+    pub hedge_delay: HedgeDelay,
 }
 
 impl Health {

@@ -112,7 +112,7 @@ impl Client {
             _ => response.appended.push((sent, Position(first_sequence), ())),
         }
         if !response.appended.is_empty() && first_sequence == length {
-            self.committed_at = now;
+            (self.committed_at, response.is_origin) = (now, true);
             self.committed.extend(submission.iter_entries().map(|entry| ProvedEntry {
                 position: Position(entry.sequence),
                 sequence: entry.sequence,
