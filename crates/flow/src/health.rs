@@ -9,7 +9,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::Timestamp;
 use crate::proximity::Proximity;
-use crate::writer::HedgeDelay;
+use crate::writer::{HedgeDelay, NodeLatencies};
 
 /// How long after a fault no writer tries to return to the node.
 const RETURN_DELAY: Duration = Duration::from_secs(2);
@@ -76,23 +76,27 @@ impl ClusterHealth {
         self.lock_nodes().try_take_retry(node_id, now)
     }
 
-    /// Returns whether the writer should leave the node. See [`HedgeDelay::raise_level`].
-    pub(crate) fn raise_hedge_delay(
+    /// Returns whether the writer should leave the node, which has suggested `group_interval`.
+    pub(crate) fn record_receipt(
         &self,
         node_id: NodeId,
         latency: Duration,
+        group_interval: Duration,
         now: Timestamp,
     ) -> bool {
-        let (max_faulty, mut health) =
-            (self.get_committee().quorums().max_faulty, self.lock_nodes());
-        health.hedge_delay.raise_level(node_id, latency, max_faulty, now)
+        let (max_faulty, mut health) = (self.0.0.read().quorums().max_faulty, self.lock_nodes());
+        if health.latencies.record_receipt(node_id, latency, max_faulty, now) {
+            health.hedge_delay.revoke_level(node_id);
+            return true;
+        }
+        // The wait that the node asks for counts, or a faulty one could delay its writers unnoticed.
+        health.hedge_delay.record_receipt(node_id, latency + group_interval, max_faulty, now)
             && health.try_take_retry(node_id, now)
     }
 
-    pub(crate) fn get_hedge_delay(&self, node_id: NodeId, now: Timestamp) -> Duration {
-        let max_faulty = self.get_committee().quorums().max_faulty;
+    pub(crate) fn get_hedge_delay(&self, now: Timestamp) -> Duration {
         let delay = &mut self.lock_nodes().hedge_delay;
-        delay.lower_level(node_id, max_faulty, now);
+        delay.lower_level(now);
         delay.get_duration()
     }
 
@@ -143,6 +147,7 @@ pub(crate) struct Health {
     nodes: BTreeMap<NodeId, NodeHealth>,
     pub proximity: Proximity,
     pub hedge_delay: HedgeDelay,
+    latencies: NodeLatencies,
 }
 
 impl Health {

@@ -5,6 +5,7 @@
 
 mod entry;
 mod hedge_delay;
+mod latencies;
 mod machine;
 mod overload;
 mod pacing;
@@ -26,6 +27,7 @@ pub use self::entry::{
     get_queue_cost,
 };
 pub(crate) use self::hedge_delay::HedgeDelay;
+pub(crate) use self::latencies::NodeLatencies;
 use self::machine::Machine;
 use self::overload::OverloadDetector;
 use self::pacing::Pacing;
@@ -180,11 +182,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             return;
         }
         let Response { appended, refused, group_interval, suggested_node, is_origin } = response;
-        let sequence = self.machine.get_next_sequence();
-        let is_unproved =
-            |sent: &&Transmission| sent.submission.get_next_head().next_sequence > sequence;
-        let oldest = appended.iter().map(|(sent, ..)| sent).find(is_unproved).cloned();
-        let mut answered = appended.last().map(|(sent, ..)| sent.clone());
+        let oldest = appended.first().map(|(transmission, ..)| transmission.clone());
         let has_progress = self.resolve_entries(now, |machine| {
             for (transmission, position, proof) in appended {
                 machine.handle_appended(&transmission.submission, position, proof);
@@ -196,24 +194,21 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
                     return self.handle_failure(call_id, Failure::Refused, now);
                 }
                 (true, _) => self.machine.handle_refusal(&transmission, reason, retry_after, now),
-                (false, RefusalReason::SequenceUsed) if self.is_waiting() => {
-                    self.send_standby_query(call_id)
-                }
-                (false, _) => answered = Some(transmission),
+                (false, RefusalReason::SequenceUsed) => self.send_standby_query(call_id),
+                (false, _) => {}
             }
         }
         if is_current {
             self.machine.pacing.suggested_interval = group_interval.min(MAX_SUGGESTED_INTERVAL);
             suggested_node.into_iter().for_each(|node_id| self.handle_suggested_node(node_id, now));
             if let Some(transmission) = oldest.filter(|_| has_progress) {
-                self.end_stall(now);
-                self.record_receipt(&transmission, sequence, now);
+                self.end_stall();
+                self.record_receipt(&transmission, now);
             }
         } else if has_progress {
             self.record_standby_win(now);
-        } else if let Some(sent) = answered {
-            let end_sequence = sent.submission.get_next_head().next_sequence;
-            self.record_standby_answer(end_sequence, is_origin, now);
+        } else if let Some(transmission) = oldest {
+            self.record_standby_receipt(&transmission, is_origin, now);
         }
     }
 
@@ -231,17 +226,15 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             call.has_query = false;
             has_progress = self.resolve_entries(now, apply_page(page));
             if has_progress {
-                self.end_stall(now);
+                self.end_stall();
             }
         } else if let Some(call) = self.routing.find_standby_call(call_id) {
             call.has_query = false;
             let (has_lookup, sequence) =
                 (self.machine.has_lookup(), self.machine.get_next_sequence());
             has_progress = self.resolve_entries(now, apply_page(page));
-            if has_lookup || self.machine.get_next_sequence() > sequence && self.has_gained(now) {
+            if has_lookup || self.machine.get_next_sequence() > sequence {
                 self.record_standby_win(now);
-            } else {
-                self.record_standby_answer(u64::MAX, false, now);
             }
         }
         has_progress

@@ -2,11 +2,9 @@
 //!
 //! A writer *hedges* an overdue submission: it keeps its call, and sends a copy on a standby call to
 //! another node. The standby *wins* if it proves the submission first, or if its copy is the one that
-//! commits. Two wins in a row move the writer. A lost hedge shows that the cluster is slow, and only that
-//! raises the [`super::HedgeDelay`]. See `journal/hedging.md`.
-//!
-//! The standby call also prepares a planned move: to the node that the current one suggests, or back to
-//! the preferred one.
+//! commits. The writer leaves its node after two wins, or when [`super::NodeLatencies`] or
+//! [`super::HedgeDelay`] blames the node for a late receipt. The standby call also prepares a planned move:
+//! to the node that the current one suggests, or back to the preferred one.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -30,8 +28,6 @@ const HEDGE_DEBT_BYTES: Range<usize> = 64 << 10..320 << 10;
 const TIME_PER_DEBT_BYTE: Duration = Duration::from_micros(8);
 /// A single one may be the standby's luck when an outage ends.
 const WINS_PER_MOVE: u32 = 2;
-/// A standby that is ahead by less than this part of the hedge delay is not faster.
-const GAIN_DIVISOR: u32 = 4;
 
 #[derive(Clone, Copy)]
 pub(super) struct Call {
@@ -45,18 +41,19 @@ pub(super) struct Call {
 struct Standby {
     call: Call,
     is_planned_move: bool,
-    hedge: Option<Hedge>,
+    /// The first sequence number of the last hedge.
+    hedged_sequence: Option<u64>,
+    /// It has not won that hedge yet, and gets no other.
+    is_undecided: bool,
     win_count: u32,
 }
 
-/// It is lost once the current node has proved it and the standby has answered without a win.
+/// A time in which entries have waited on the current call, and it has proved none.
 #[derive(Clone, Copy)]
-struct Hedge {
-    /// The writer's next sequence number when it was sent.
-    sequence: u64,
-    /// Set if the current node has proved it first.
-    receipt_latency: Option<Duration>,
-    is_answered: bool,
+struct Stall {
+    started_at: Timestamp,
+    /// When the standby is replaced, or the next one tried.
+    retry_at: Timestamp,
 }
 
 #[derive(Default)]
@@ -65,12 +62,7 @@ pub(super) struct Routing {
     pub call: Option<Call>,
     standby: Option<Standby>,
     call_count: u64,
-    /// Since when entries have waited on the current call, and it has proved none.
-    stalled_at: Option<Timestamp>,
-    /// When the standby is replaced, or the next one tried.
-    retry_at: Timestamp,
-    /// No submission's age counts from before this time: the end of an overdue stall or of a transfer.
-    resumed_at: Timestamp,
+    stall: Option<Stall>,
     /// The standby calls since the last commit.
     standby_count: u32,
     /// Once between two commits, or a faulty node could hold a writer by breaking other connections.
@@ -123,13 +115,13 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     fn start_standby(&mut self, node_id: NodeId, is_planned_move: bool) {
         self.close_standby();
         let call = self.start_call(node_id);
-        self.routing.standby = Some(Standby { call, is_planned_move, hedge: None, win_count: 0 });
+        self.routing.standby = Some(Standby { is_planned_move, ..Standby::new(call) });
     }
 
     /// Makes `call` carry the submissions, and returns the one that did.
     fn switch_call(&mut self, call: Option<Call>, now: Timestamp) -> Option<Call> {
         let routing = &mut self.routing;
-        (routing.stalled_at, routing.retry_at) = (None, Timestamp::ZERO);
+        routing.stall = None;
         routing.return_time =
             now + RETURN_BACKOFF.draw_delay(routing.return_count, &mut self.random);
         self.node_id = call.map_or(self.node_id, |call| call.node_id);
@@ -173,84 +165,55 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         if self.is_waiting() && now >= self.routing.health_check_time {
             self.check_health(now);
         }
-        if let Some(latency) = self.find_receipt_latency().filter(|_| now >= self.routing.retry_at)
-        {
-            self.record_cluster_latency(latency, now);
-        }
         self.finish_planned_move(now);
         if self.needs_call() && now >= self.routing.reconnect_time {
             self.open_call(now);
         }
-        if !self.is_waiting() || self.routing.call.is_none() {
-            self.routing.stalled_at = None;
-        } else if self.routing.stalled_at.is_none() {
-            self.start_stall(now);
+        if self.is_waiting() && self.routing.call.is_some() {
+            // A handshake takes longer than a commit, most of all while every client makes one.
+            let is_open = self.routing.call.is_some_and(|call| call.is_open);
+            let retry_at = if is_open { now } else { now + MIN_PROBE_TIMEOUT };
+            let debt_bytes = self.routing.hedge_debt_bytes.saturating_sub(HEDGE_DEBT_BYTES.start);
+            let retry_at = retry_at.max(now + TIME_PER_DEBT_BYTE * debt_bytes as u32);
+            self.routing.stall.get_or_insert(Stall { started_at: now, retry_at });
+        } else {
+            self.routing.stall = None;
         }
+        let is_overdue = self.is_overdue(now);
         self.send_hedge(now);
-        if self.is_overdue(now) && self.routing.retry_at <= now {
+        if is_overdue && self.routing.stall.is_some_and(|stall| stall.retry_at <= now) {
             self.replace_standby(now);
         }
         // The entries of an outage stay in the client, and later share few signatures.
         self.machine.is_signing_paused = self.machine.has_submission_in_flight()
-            && (self.is_stall_overdue(now)
-                || self.routing.standby.is_some_and(|it| it.is_ready_for_move()));
-    }
-
-    fn start_stall(&mut self, now: Timestamp) {
-        let routing = &mut self.routing;
-        routing.stalled_at = Some(now);
-        if routing.standby.is_none_or(|it| it.is_planned_move) {
-            routing.retry_at = now;
-        }
-        // A handshake takes longer than a commit, most of all while every client makes one.
-        let is_open = routing.call.is_some_and(|call| call.is_open);
-        let opening_time = if is_open { Duration::ZERO } else { MIN_PROBE_TIMEOUT };
-        let debt_bytes = routing.hedge_debt_bytes.saturating_sub(HEDGE_DEBT_BYTES.start);
-        let delay = opening_time.max(TIME_PER_DEBT_BYTE * debt_bytes as u32);
-        routing.retry_at = routing.retry_at.max(now + delay);
+            && (is_overdue || self.routing.standby.is_some_and(|it| it.is_ready_for_move()));
     }
 
     pub(super) fn get_routing_time(&self) -> Option<Timestamp> {
         if self.needs_call() {
             return Some(self.routing.reconnect_time);
         }
-        let overdue_time = self.find_overdue_time()?;
-        match self.find_idle_standby().filter(|_| self.machine.has_submission_in_flight()) {
-            Some(_) => Some(overdue_time),
-            None => Some(overdue_time.max(self.routing.retry_at)),
-        }
+        Some(self.find_overdue_time()?.max(self.routing.stall?.retry_at))
     }
 
-    fn get_allowed_time(&self) -> Duration {
-        let backlog_time = TIME_PER_IN_FLIGHT_BYTE * self.machine.get_sent_bytes() as u32;
-        self.machine.pacing.suggested_interval + backlog_time + self.routing.hedge_delay
-    }
-
-    /// The age of the oldest submission counts too, because a slow node can send receipts steadily.
     fn find_overdue_time(&self) -> Option<Timestamp> {
-        let stalled_at = self.routing.stalled_at?;
-        let sent_at = self.machine.find_oldest_send_time().unwrap_or(stalled_at);
-        Some(sent_at.max(self.routing.resumed_at).min(stalled_at) + self.get_allowed_time())
+        let stalled_at = self.routing.stall?.started_at + self.machine.pacing.suggested_interval;
+        let backlog_time = TIME_PER_IN_FLIGHT_BYTE * self.machine.get_sent_bytes() as u32;
+        Some(stalled_at + backlog_time + self.routing.hedge_delay)
     }
 
     fn is_overdue(&self, now: Timestamp) -> bool {
         self.find_overdue_time().is_some_and(|time| time <= now)
     }
 
-    fn is_stall_overdue(&self, now: Timestamp) -> bool {
-        self.routing.stalled_at.is_some_and(|time| time + self.get_allowed_time() <= now)
-    }
-
-    /// An open standby without an undecided hedge.
-    fn find_idle_standby(&self) -> Option<Standby> {
-        let sequence = self.machine.get_next_sequence();
-        let is_undecided = |it: Hedge| it.sequence == sequence || it.receipt_latency.is_some();
-        self.routing.standby.filter(|it| it.call.is_open && !it.hedge.is_some_and(is_undecided))
-    }
-
     /// Asks an open standby for what the writer is waiting for, once.
     pub(super) fn send_hedge(&mut self, now: Timestamp) {
-        let Some(standby) = self.find_idle_standby().filter(|_| self.is_overdue(now)) else {
+        let sequence = Some(self.machine.get_next_sequence());
+        let is_unused = |standby: &Standby| {
+            standby.call.is_open && !standby.is_undecided && standby.hedged_sequence != sequence
+        };
+        let Some(standby) = self.routing.standby.filter(|it| is_unused(it) && self.is_overdue(now))
+        else {
             return;
         };
         let call_id = standby.call.id;
@@ -263,9 +226,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             None if self.machine.has_lookup() => self.send_standby_query(call_id),
             None => return,
         }
-        let sequence = self.machine.get_next_sequence();
-        let hedge = Hedge { sequence, receipt_latency: None, is_answered: false };
-        self.routing.standby.iter_mut().for_each(|standby| standby.hedge = Some(hedge));
+        self.routing.standby =
+            Some(Standby { hedged_sequence: sequence, is_undecided: true, ..standby });
         self.restart_standby_timeout(now);
     }
 
@@ -273,7 +235,11 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         // Two levels per standby, because each costs a handshake, and in an outage none answers.
         let level = 2 * self.routing.standby_count.saturating_sub(1);
         let timeout = draw_probe_timeout(self.node_count, level, &mut self.random);
-        self.routing.retry_at = now + timeout.max(self.routing.hedge_delay);
+        self.set_retry_time(now + timeout.max(self.routing.hedge_delay));
+    }
+
+    fn set_retry_time(&mut self, time: Timestamp) {
+        self.routing.stall.as_mut().expect("a submission is overdue").retry_at = time;
     }
 
     /// Tries the next node, within the retry budget.
@@ -281,8 +247,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.rotation.record_attempt(self.node_id);
         let node_id = self.rotation.choose_node(now);
         if !self.get_health().try_take_retry(node_id, now) {
-            self.routing.retry_at = now + self.routing.hedge_delay;
-            return;
+            return self.set_retry_time(now + self.routing.hedge_delay);
         }
         self.rotation.record_attempt(node_id);
         self.routing.standby_count += 1;
@@ -300,7 +265,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         if self.routing.call.is_none_or(|call| !call.is_open) {
             self.leave_slow_node(now);
         } else if self.routing.find_current_call(call_id).is_some() {
-            self.routing.stalled_at = None;
+            self.routing.stall = None;
         }
     }
 
@@ -308,7 +273,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     /// of that call's query may be arriving.
     pub fn handle_transfer(&mut self, call_id: CallId) {
         if self.routing.find_current_call(call_id).is_some() {
-            (self.routing.stalled_at, self.routing.resumed_at) = (None, Timestamp::MAX);
+            self.routing.stall = None;
         }
     }
 
@@ -323,102 +288,57 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
 
     pub(super) fn record_standby_win(&mut self, now: Timestamp) {
         let Some(standby) = &mut self.routing.standby else { return };
-        standby.win_count += 1;
-        standby.hedge.take_if(|hedge| hedge.receipt_latency.is_some());
+        (standby.win_count, standby.is_undecided) = (standby.win_count + 1, false);
         match standby.win_count < WINS_PER_MOVE {
             // The budget limits the hedges that are in vain.
             true => self.rotation.router.health.lock_nodes().refund_retry(standby.call.node_id),
-            false => self.leave_slow_node(now),
+            false => {
+                self.get_health().lock_nodes().hedge_delay.revoke_level(self.node_id);
+                self.leave_slow_node(now)
+            }
         }
     }
 
-    /// The latency of the hedged submission, if the current node has proved it first.
-    fn find_receipt_latency(&self) -> Option<Duration> {
-        self.routing.standby?.hedge?.receipt_latency
-    }
-
-    /// Whether the standby's page has left the writer clearly less behind than the current node's receipt did.
-    /// A node that lags steadily always proves the oldest submission first, because that was sent to it first.
-    pub(super) fn has_gained(&self, now: Timestamp) -> bool {
-        let margin = self.routing.hedge_delay / GAIN_DIVISOR;
-        let times = self.machine.find_oldest_send_time().zip(self.find_receipt_latency());
-        times.is_none_or(|(sent_at, latency)| now + margin <= sent_at + latency)
-    }
-
-    /// The standby has answered the submission before `end_sequence`, and proved nothing new.
-    pub(super) fn record_standby_answer(
+    /// The standby has proved `transmission` after the current node. A hedge's commit answers both
+    /// calls, so a node that withholds its batches can still answer first.
+    pub(super) fn record_standby_receipt(
         &mut self,
-        end_sequence: u64,
+        transmission: &Transmission,
         is_origin: bool,
         now: Timestamp,
     ) {
-        let hedge = self.routing.standby.as_mut().and_then(|standby| standby.hedge.as_mut());
-        let Some(hedge) = hedge.filter(|hedge| hedge.sequence < end_sequence) else { return };
-        hedge.is_answered = true;
-        match hedge.receipt_latency {
-            Some(_) if is_origin => self.record_standby_win(now),
-            Some(latency) => self.record_cluster_latency(latency, now),
-            None => {}
-        }
-    }
-
-    /// No other node would have been faster than `latency`, or so it appears. Ends the hedge.
-    fn record_cluster_latency(&mut self, latency: Duration, now: Timestamp) {
-        if !self.rotation.is_pinned()
-            && self.get_health().raise_hedge_delay(self.node_id, latency, now)
-        {
-            self.leave_slow_node(now);
-        } else {
-            self.end_hedging();
-        }
-    }
-
-    fn end_hedging(&mut self) {
-        if self.routing.standby.is_some_and(|it| !it.is_planned_move || it.hedge.is_some()) {
-            self.close_standby();
-            self.routing.stalled_at = None;
+        let sequence = Some(transmission.submission.first_sequence());
+        match self.routing.standby.filter(|standby| standby.hedged_sequence == sequence) {
+            Some(standby) if standby.is_undecided && is_origin => self.record_standby_win(now),
+            Some(standby) if standby.is_undecided && !standby.is_planned_move => {
+                self.close_standby()
+            }
+            _ => {}
         }
     }
 
     /// The current node has proved that entries are committed.
-    pub(super) fn end_stall(&mut self, now: Timestamp) {
-        if self.routing.resumed_at > now || self.is_stall_overdue(now) {
-            self.routing.resumed_at = now;
-        }
+    pub(super) fn end_stall(&mut self) {
         let routing = &mut self.routing;
-        (routing.stalled_at, routing.standby_count, routing.has_reconnected) = (None, 0, false);
+        (routing.stall, routing.standby_count, routing.has_reconnected) = (None, 0, false);
         self.rotation.record_success();
     }
 
-    /// The current node has proved that `transmission` is committed, which has the entry `sequence`.
-    pub(super) fn record_receipt(
-        &mut self,
-        transmission: &Transmission,
-        sequence: u64,
-        now: Timestamp,
-    ) {
+    /// The current node has proved that `transmission` is committed.
+    pub(super) fn record_receipt(&mut self, transmission: &Transmission, now: Timestamp) {
         let repaid_bytes = transmission.submission.encoded().len() / BYTES_PER_HEDGED_BYTE;
         self.routing.hedge_debt_bytes = self.routing.hedge_debt_bytes.saturating_sub(repaid_bytes);
         let backlog_time = TIME_PER_IN_FLIGHT_BYTE * transmission.in_flight_bytes as u32;
-        let response_time = now.saturating_sub(transmission.sent_at + backlog_time);
-        // The wait that the node asks for counts, or a faulty one could delay its writers unnoticed.
-        let latency = response_time + self.machine.pacing.suggested_interval;
-        let delay = self.routing.hedge_delay;
-        if latency > delay / 2 && !self.rotation.is_pinned() {
-            self.get_health().lock_nodes().hedge_delay.record_need(self.node_id, now);
-        }
-        let is_punctual = response_time <= delay + self.machine.pacing.suggested_interval;
-        match self.routing.standby.as_mut().and_then(|standby| standby.hedge.as_mut()) {
-            Some(hedge) if hedge.sequence == sequence && hedge.is_answered => {
-                self.record_cluster_latency(latency, now)
-            }
-            // The hedge's commit answers both calls, and a faulty node can answer first.
-            Some(hedge) if hedge.sequence == sequence => hedge.receipt_latency = Some(latency),
-            Some(hedge) if hedge.receipt_latency.is_some() => {}
-            // No hedge tests the interval.
-            _ if is_punctual && latency > delay => self.record_cluster_latency(latency, now),
-            _ if is_punctual => self.end_hedging(),
-            _ => {}
+        let latency = now.saturating_sub(transmission.sent_at + backlog_time);
+        let (sequence, interval) =
+            (transmission.submission.first_sequence(), self.machine.pacing.suggested_interval);
+        let is_unneeded = |it: Standby| !it.is_planned_move && it.hedged_sequence != Some(sequence);
+        if !self.rotation.is_pinned()
+            && self.get_health().record_receipt(self.node_id, latency, interval, now)
+        {
+            self.leave_slow_node(now);
+        } else if self.routing.standby.is_some_and(is_unneeded) {
+            self.close_standby();
         }
     }
 
@@ -435,7 +355,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         } else if let Some(&mut Call { node_id, .. }) = self.routing.find_standby_call(call_id) {
             self.close_standby();
             let retry_at = now + self.routing.hedge_delay;
-            self.routing.retry_at = self.routing.retry_at.min(retry_at);
+            self.routing.stall.iter_mut().for_each(|it| it.retry_at = it.retry_at.min(retry_at));
             node_id
         } else {
             return;
@@ -460,7 +380,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.routing.health_check_time = now + HEALTH_CHECK_INTERVAL;
         self.routing.hedge_delay = match self.rotation.is_pinned() {
             true => draw_probe_timeout(self.node_count, 0, &mut self.random),
-            false => self.get_health().get_hedge_delay(self.node_id, now),
+            false => self.get_health().get_hedge_delay(now),
         };
         if self.routing.call.is_none() || self.rotation.is_pinned() {
             return;
@@ -476,12 +396,12 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     /// A node that loses power closes no connection, and a stalled writer sends nothing that a reset
     /// would answer. So it presumes its connection lost once another one to that node has broken.
     fn is_connection_lost(&self, now: Timestamp) -> bool {
-        let has_disconnected = |stalled_at| {
-            self.get_health().lock_nodes().has_disconnected_after(self.node_id, stalled_at)
+        let has_disconnected = |stall: Stall| {
+            self.get_health().lock_nodes().has_disconnected_after(self.node_id, stall.started_at)
         };
         !self.routing.has_reconnected
-            && self.is_stall_overdue(now)
-            && self.routing.stalled_at.is_some_and(has_disconnected)
+            && self.is_overdue(now)
+            && self.routing.stall.is_some_and(has_disconnected)
     }
 
     fn reconnect_call(&mut self, now: Timestamp) {
@@ -519,17 +439,24 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         {
             self.routing.return_count += 1;
             // Until the new node's first receipt, one win takes the writer back.
-            self.routing.standby = self.switch_call(Some(next.call), now).map(|call| Standby {
-                call,
-                is_planned_move: false,
-                hedge: None,
-                win_count: WINS_PER_MOVE - 1,
-            });
+            self.routing.standby = self
+                .switch_call(Some(next.call), now)
+                .map(|call| Standby { win_count: WINS_PER_MOVE - 1, ..Standby::new(call) });
         }
     }
 }
 
 impl Standby {
+    fn new(call: Call) -> Self {
+        Self {
+            call,
+            is_planned_move: false,
+            hedged_sequence: None,
+            is_undecided: false,
+            win_count: 0,
+        }
+    }
+
     fn is_ready_for_move(&self) -> bool {
         self.is_planned_move && self.call.is_open
     }
