@@ -9,7 +9,6 @@ use std::arch::x86_64::{
 };
 use std::hint::select_unpredictable;
 
-use crypto_bigint::U256;
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use curve25519_dalek::scalar::Scalar;
 
@@ -24,8 +23,8 @@ const SQRT_MINUS_ONE: Encoding = bytemuck::must_cast([
     0x2b83_2480_4fc1_df0b,
 ]);
 
-const GROUP_ORDER: U256 =
-    U256::from_be_hex("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed");
+/// Low half first.
+const GROUP_ORDER: [u128; 2] = [0x14de_f9de_a2f7_9cd6_5812_631a_5cf5_d3ed, 1 << 124];
 
 /// Also the distance between two teeth, in bits.
 pub const PASS_COUNT: usize = 8;
@@ -34,13 +33,12 @@ const TEETH_PER_PASS: usize = 256 / PASS_COUNT;
 /// Returns the signs of the powers of two whose sum is `scalar`, by pass. A set bit stands for `+`.
 #[target_feature(enable = "avx2")]
 pub fn convert_to_signs(scalar: &Scalar) -> [u32; PASS_COUNT] {
-    let is_even = scalar.as_bytes()[0].is_multiple_of(2);
-    let offset = select_unpredictable(is_even, &GROUP_ORDER, &U256::ZERO);
-    let odd = U256::from_le_slice(scalar.as_bytes()).wrapping_add(offset);
-    // `odd = 2 * signs - (2^256 - 1)`.
-    let mut signs = odd.shr_vartime(1).to_words();
-    signs[3] |= 1 << 63;
-    let bytes: __m256i = bytemuck::must_cast(signs);
+    let [low, high]: [u128; 2] = bytemuck::must_cast(scalar.to_bytes());
+    let offset = select_unpredictable(low % 2 == 0, GROUP_ORDER, [0; 2]);
+    let (low, has_carry) = low.overflowing_add(offset[0]);
+    let high = high + offset[1] + u128::from(has_carry);
+    // That odd integer is `2 * signs - (2^256 - 1)`.
+    let bytes: __m256i = bytemuck::must_cast([low >> 1 | high << 127, high >> 1 | 1 << 127]);
     // Pass `i` has bit `i` of each byte.
     std::array::from_fn(|index| {
         _mm256_movemask_epi8(_mm256_sllv_epi32(bytes, _mm256_set1_epi32(7 - index as i32))) as u32

@@ -2,13 +2,9 @@
 
 pub mod avx2;
 pub mod ifma;
+mod inversion;
 #[cfg(test)]
 mod tests;
-
-use crypto_bigint::{Odd, U256};
-
-const P: Odd<U256> =
-    Odd::<U256>::from_be_hex("7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffed");
 
 /// A little-endian integer. Bit 255 is not part of a field element.
 pub type Encoding = [u8; 32];
@@ -62,8 +58,7 @@ pub trait Elements<const LANES: usize>: Copy {
             product = product.reduce_product(&partner);
             other_lanes = other_lanes.reduce_product(&partner);
         }
-        let inverse = U256::from_le_slice(&product.encode()[0]).invert_odd_mod_vartime(&P);
-        let inverse = inverse.expect("no lane is zero").to_le_bytes().into();
+        let inverse = inversion::invert_element(&product.encode()[0]);
         other_lanes.reduce_product(&Self::decode([&inverse; LANES]))
     }
 }
