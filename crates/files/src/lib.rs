@@ -2,6 +2,7 @@
 
 pub mod epoch_file;
 pub mod json;
+mod status;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -17,6 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::json::parse_json;
+pub use crate::status::FileStatus;
 
 const KEY_FILE_VERSION: u8 = 1;
 /// The limit of Linux.

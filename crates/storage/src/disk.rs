@@ -5,20 +5,20 @@ mod read_buffer;
 use std::fmt::Debug;
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
-use nuvale_files::is_media_error;
+use nuvale_files::{FileStatus, is_media_error};
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, Mode, OFlags, fcntl_getfl, fcntl_setfl};
+use rustix::fs::{CWD, FallocateFlags, Mode, OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
 use self::read_buffer::fill_buffer;
 use crate::error::IoContext;
-use crate::file::{AlignedBuffer, PAGE_BYTES, align_down, find_metadata};
+use crate::file::{AlignedBuffer, PAGE_BYTES, align_down};
 use crate::{DiskUsage, StorageError, StorageOptions};
 
 #[cfg(target_os = "linux")]
@@ -230,14 +230,16 @@ impl PagedFile {
     }
 
     pub fn get_length(&self) -> Result<u64, StorageError> {
-        Ok(self.file.metadata().context("inspect", &self.path)?.len())
+        Ok(FileStatus::from_file(&self.file).context("inspect", &self.path)?.length)
     }
 
     /// Whether `path` still names this file.
     pub fn is_linked(&self) -> Result<bool, StorageError> {
-        let opened = self.file.metadata().context("inspect", &self.path)?;
-        let named = find_metadata(&self.path)?;
-        Ok(named.is_some_and(|named| (named.dev(), named.ino()) == (opened.dev(), opened.ino())))
+        let opened = FileStatus::from_file(&self.file).context("inspect", &self.path)?;
+        match FileStatus::from_path(CWD, &self.path).context("inspect", &self.path) {
+            Err(error) if error.is_not_found() => Ok(false),
+            named => Ok(named?.id == opened.id),
+        }
     }
 
     pub fn truncate(&self, length: u64) -> Result<(), StorageError> {
