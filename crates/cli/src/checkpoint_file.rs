@@ -349,5 +349,5 @@ fn create_directory(path: &Path) -> io::Result<()> {
             directory.set_permissions(metadata.permissions()).ok();
         }
     }
-    File::open(parent)?.sync_all()
+    nuvale_api::files::sync_path(&parent)
 }

@@ -4,7 +4,7 @@
 //! offline verification. It also tells a node or client where the ledger is once the nodes of the genesis
 //! have moved or changed their keys.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,10 +13,11 @@ use std::time::Duration;
 use nuvale_types::{Epoch, EpochChain, EpochProof, generate_random_bytes};
 use serde_json::value::{RawValue, to_raw_value};
 
+use crate::durable::{get_parent_directory, rename_durably};
 use crate::json::parse_json;
 use crate::{
-    FileError, FileErrorCause, get_parent_directory, read_cluster_file, read_json_file,
-    replace_public_json_file, resolve_symbolic_links,
+    FileError, FileErrorCause, read_cluster_file, read_json_file, replace_public_json_file,
+    resolve_symbolic_links,
 };
 
 /// The random delay between two attempts to replace the file doubles from at most 1 ms.
@@ -118,8 +119,7 @@ impl CandidateFile {
     }
 
     fn rename_to(self, target: &Path) -> io::Result<()> {
-        fs::rename(&self.0, target)?;
-        File::open(get_parent_directory(target)?)?.sync_all()
+        rename_durably(&self.0, target)
     }
 }
 

@@ -1,28 +1,32 @@
-//! Key files, `cluster.toml` and the layout of a cluster directory.
+//! Key files, `cluster.toml`, the layout of a cluster directory, and durable file operations.
 
+mod durable;
 pub mod epoch_file;
+mod errno;
 pub mod json;
 mod status;
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use nuvale_types::{
     Committee, Configuration, ConfigurationError, MemberId, NodeId, OperatorId, SigningKey,
     VerifyError, generate_random_bytes,
 };
-use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use crate::durable::{
+    create_directories, create_directories_with_mode, create_file, rename_durably, replace_file,
+    replace_file_with_mode, resolve_symbolic_links, sync_parent, sync_path,
+};
+use crate::durable::{replace_atomically, write_new_file};
+pub use crate::errno::{is_media_error, is_out_of_space, is_resource_exhaustion};
 use crate::json::parse_json;
 pub use crate::status::FileStatus;
 
 const KEY_FILE_VERSION: u8 = 1;
-/// The limit of Linux.
-const MAX_SYMBOLIC_LINKS: usize = 40;
 /// Holds the path of the state directory, if the cluster was created with one.
 const STATE_DIRECTORY_FILE: &str = "state-directory.txt";
 
@@ -67,23 +71,6 @@ impl FileError {
     pub fn is_resource_exhaustion(&self) -> bool {
         matches!(&self.cause, FileErrorCause::Io(error) if is_resource_exhaustion(error))
     }
-}
-
-/// Whether the process lacked a descriptor, a thread or memory. Such an error says nothing about a file.
-pub fn is_resource_exhaustion(error: &io::Error) -> bool {
-    error.kind() == io::ErrorKind::OutOfMemory
-        || matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::EAGAIN))
-}
-
-/// Whether `error`, from a read, says that the stored bytes are lost. File systems that verify
-/// checksums report that as `EBADMSG`, and device drivers as `ENODATA` or `EILSEQ`.
-pub fn is_media_error(error: &io::Error) -> bool {
-    matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG | libc::ENODATA | libc::EILSEQ))
-}
-
-/// Whether a write failed with `ENOSPC` or `EDQUOT`.
-pub fn is_out_of_space(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 #[derive(Serialize, Deserialize)]
@@ -174,88 +161,6 @@ pub fn replace_public_json_file(path: &Path, content: &impl Serialize) -> Result
         Ok(())
     };
     replace_atomically(path, write).map_err(|error| FileError::new(path, error))
-}
-
-/// Creates the file, or replaces it, atomically and durably. A symbolic link stays, and its target changes.
-pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
-    replace_file_with_mode(path, 0o644, content)
-}
-
-/// Like [`replace_file`], with the permissions `mode`.
-pub fn replace_file_with_mode(path: &Path, mode: u32, content: &[u8]) -> io::Result<()> {
-    replace_atomically(path, |temporary_path| write_new_file(temporary_path, mode, content))
-}
-
-fn replace_atomically(path: &Path, write: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
-    let path = &resolve_symbolic_links(path)?;
-    let temporary_path = generate_temporary_path(path);
-    write(&temporary_path)
-        .and_then(|()| fs::rename(&temporary_path, path))
-        .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
-    File::open(get_parent_directory(path)?)?.sync_all()
-}
-
-fn generate_temporary_path(path: &Path) -> PathBuf {
-    path.with_added_extension(format!("{}.tmp", const_hex::encode(generate_random_bytes::<4>())))
-}
-
-/// Follows the last component of `path`. Unlike `canonicalize`, it accepts a target that does not exist yet.
-pub fn resolve_symbolic_links(path: &Path) -> io::Result<PathBuf> {
-    let mut path = path.to_owned();
-    for _ in 0..=MAX_SYMBOLIC_LINKS {
-        if !path.is_symlink() {
-            return Ok(path);
-        }
-        path = get_parent_directory(&path)?.join(path.read_link()?);
-    }
-    Err(io::Error::other(format!("more than {MAX_SYMBOLIC_LINKS} levels of symbolic links")))
-}
-
-/// Creates the directory and its missing ancestors, durably.
-pub fn create_directories(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-    fs::create_dir_all(&path)?;
-    path.ancestors().skip(1).take(missing_count).try_for_each(|parent| match File::open(parent) {
-        // A sync of the directory itself needs the permission to read it.
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-            Ok(rustix::fs::syncfs(File::open(&path)?)?)
-        }
-        parent => parent?.sync_all(),
-    })
-}
-
-/// Creates the file and its parent directories, durably. Fails if the file exists.
-///
-/// The file appears atomically, unless its file system has neither exclusive renames nor hard links.
-pub fn create_file(path: &Path, mode: u32, content: &[u8]) -> io::Result<()> {
-    let directory = get_parent_directory(path)?;
-    create_directories(&directory)?;
-    // A full or read-only file system would report another error for the temporary file.
-    if path.symlink_metadata().is_ok() {
-        return Err(io::Error::from_raw_os_error(libc::EEXIST));
-    }
-    let temporary_path = generate_temporary_path(path);
-    write_new_file(&temporary_path, mode, content)?;
-    // NFS has no exclusive rename, and FAT has no hard links. Each call fails if `path` exists.
-    if renameat_with(CWD, &temporary_path, CWD, path, RenameFlags::NOREPLACE).is_err() {
-        let link_result = fs::hard_link(&temporary_path, path);
-        fs::remove_file(&temporary_path)?;
-        link_result.or_else(|_| write_new_file(path, mode, content))?;
-    }
-    File::open(directory)?.sync_all()
-}
-
-fn write_new_file(path: &Path, mode: u32, content: &[u8]) -> io::Result<()> {
-    let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
-    // A partial file would make every repetition fail.
-    file.write_all(content)
-        .and_then(|()| file.sync_all())
-        .inspect_err(|_| drop(fs::remove_file(path)))
-}
-
-fn get_parent_directory(path: &Path) -> io::Result<PathBuf> {
-    Ok(std::path::absolute(path)?.parent().ok_or(io::ErrorKind::IsADirectory)?.to_owned())
 }
 
 fn write_toml_file(

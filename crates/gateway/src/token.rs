@@ -50,7 +50,7 @@ fn create_token_file(path: &Path) -> io::Result<()> {
     fs::remove_file(&temporary_path)?;
     match result {
         Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-        _ => fs::File::open(path.with_file_name("."))?.sync_all(),
+        _ => nuvale_api::files::sync_parent(path),
     }
 }
 

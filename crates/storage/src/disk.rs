@@ -41,7 +41,7 @@ pub trait PageIo: Debug + Send + Sync {
 
     /// Makes the names of new segments durable.
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        File::open(directory)?.sync_all()
+        nuvale_files::sync_path(directory)
     }
 
     /// Called for files that are listed, or looked up in either tier. Tests count them.

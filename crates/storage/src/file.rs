@@ -2,7 +2,6 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -108,7 +107,7 @@ pub(crate) fn sync_parent(path: &Path) -> Result<(), StorageError> {
 }
 
 pub(crate) fn sync_directory(path: &Path) -> Result<(), StorageError> {
-    File::open(path).and_then(|directory| directory.sync_all()).context("sync", path)
+    nuvale_files::sync_path(path).context("sync", path)
 }
 
 /// Durably removes `path`, if it exists.
@@ -147,36 +146,7 @@ pub(crate) fn is_directory(path: &Path) -> Result<bool, StorageError> {
 /// Durably creates a directory that only its owner may enter, unless it exists.
 pub fn create_directory(path: &Path) -> Result<(), StorageError> {
     // Segments hold every member's payloads, so no other local user may enter.
-    create_with_ancestors(path, 0o700, &mut sync_parent)
-}
-
-/// Each level is durable before the next is created, so a failed call leaves at most the deepest
-/// existing level unsynced.
-fn create_with_ancestors(
-    path: &Path,
-    mode: u32,
-    sync_name: &mut impl FnMut(&Path) -> Result<(), StorageError>,
-) -> Result<(), StorageError> {
-    use io::ErrorKind::{AlreadyExists, InvalidInput, PermissionDenied, ReadOnlyFilesystem};
-    if is_directory(path)? {
-        return match sync_name(path) {
-            // This process cannot have created `path` in such a parent.
-            Err(StorageError::Io { cause, .. })
-                if matches!(cause.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem) =>
-            {
-                Ok(())
-            }
-            result => result,
-        };
-    }
-    if let Some(parent) = path.parent().filter(|parent| *parent != "") {
-        create_with_ancestors(parent, 0o777, sync_name)?;
-    }
-    match fs::DirBuilder::new().mode(mode).create(path) {
-        Err(error) if error.kind() == AlreadyExists && is_directory(path)? => {}
-        result => result.context("create", path)?,
-    }
-    sync_name(path)
+    nuvale_files::create_directories_with_mode(path, 0o700).context("create", path)
 }
 
 /// Reads a file that holds one envelope. An unreadable file is returned as empty, which is damaged.
@@ -246,8 +216,7 @@ pub(crate) fn write_atomically(path: &Path, bytes: &[u8]) -> Result<(), StorageE
     File::create(temporary)
         .and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_data()))
         .context("write", temporary)?;
-    fs::rename(temporary, path).context("rename", temporary)?;
-    sync_parent(path)
+    nuvale_files::rename_durably(temporary, path).context("rename", temporary)
 }
 
 /// Makes the next read of the clean pages of `file` reach the device. A failure only leaves them cached.
@@ -265,27 +234,4 @@ pub(crate) fn restore_content(path: &Path, expected_bytes: &[u8]) -> Result<bool
     tracing::error!(?path, "a file is damaged or missing: writing it again");
     path.parent().map_or(Ok(()), create_directory)?;
     write_atomically(path, expected_bytes).map(|()| true)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_created_directory_is_synced_even_if_the_first_call_fails() {
-        for failing_index in 0..5 {
-            let root = tempfile::tempdir().unwrap();
-            let path = root.path().join("state/3/data");
-            let (mut synced_paths, mut indexes) = (Vec::new(), 0..);
-            let mut sync_name = |path: &Path| {
-                if indexes.next() == Some(failing_index) {
-                    return Err(rustix::io::Errno::IO).context("sync", path);
-                }
-                synced_paths.push(path.to_owned());
-                Ok(())
-            };
-            while create_with_ancestors(&path, 0o700, &mut sync_name).is_err() {}
-            assert!(path.ancestors().take(3).all(|it| synced_paths.contains(&it.to_owned())));
-        }
-    }
 }

@@ -70,6 +70,7 @@ impl FrameBuffer {
 
     /// A read of at most `max_bytes` has returned `length` bytes, or 0 if it would have blocked.
     pub(super) fn record_read(&mut self, length: usize, max_bytes: usize) {
+        // This assumes edge-triggered epoll, because mio itself requires reads until `WouldBlock`.
         // After a short read, new data is reported again. An end that came with the data is not,
         // nor are the bytes after urgent data.
         self.is_readable =

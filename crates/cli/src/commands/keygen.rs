@@ -1,13 +1,16 @@
 //! `nuvale keygen`: creates one party's secret keys on its own machine.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use nuvale_api::epoch_file::read_epochs;
-use nuvale_api::files::{check_exists, generate_key, read_key_file, write_key_file};
+use nuvale_api::files::{
+    check_exists, generate_key, read_key_file, rename_durably, sync_parent, sync_path,
+    write_key_file,
+};
 use nuvale_node::{get_last_restore_file, get_restore_marker_file};
 use nuvale_types::{
     AuditorId, ClientIdentity, Epoch, Member, MemberId, NodeIdentity, OperatorId, PublicKey,
@@ -214,8 +217,7 @@ fn activate_next_keys(location: &NodeLocation) -> anyhow::Result<()> {
         if replaces_host_key {
             fs::rename(&next_host_file, &host_file)?;
         }
-        fs::rename(&next_enclave_file, &enclave_file)?;
-        File::open(location.get_directory().get_node_directory(node_id))?.sync_all()
+        rename_durably(&next_enclave_file, &enclave_file)
     };
     let is_fresh =
         nuvale_enclave::reset_counter(&counter_directory, next_key.public_key(), replace_keys)
@@ -262,7 +264,7 @@ fn remove_outdated_restore_marker(
             return Ok(());
         }
         fs::remove_file(&marker_file)?;
-        File::open(marker_file.with_file_name("."))?.sync_all()
+        sync_parent(&marker_file)
     };
     remove_marker().with_context(|| format!("cannot remove {marker_file:?}"))
 }
@@ -274,8 +276,7 @@ fn repeat_restore_declaration(data_directory: &Path, next_key_file: &Path) -> an
     if !check_exists(&path)? || check_exists(&marker_file)? {
         return Ok(());
     }
-    (fs::rename(&path, marker_file).and_then(|()| File::open(data_directory)?.sync_all()))
-        .with_context(|| format!("cannot rename {path:?}"))?;
+    rename_durably(&path, &marker_file).with_context(|| format!("cannot rename {path:?}"))?;
     remove_outdated_restore_marker(data_directory, next_key_file)
 }
 
@@ -289,7 +290,7 @@ fn inherit_owner(counter_directory: &Path, existing_directory: &Path) -> io::Res
     for path in files.iter().map(PathBuf::as_path).chain(directories) {
         if owner.uid() != 0 && fs::symlink_metadata(path)?.uid() == 0 {
             lchown(path, Some(owner.uid()), Some(owner.gid()))?;
-            File::open(path)?.sync_all()?;
+            sync_path(path)?;
         }
     }
     Ok(())

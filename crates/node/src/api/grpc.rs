@@ -40,7 +40,7 @@ const APPEND_PATH: &str = "/nuvale.v1.Ledger/Append";
 const CALL_WINDOW_BYTES: u32 = 512 << 10;
 const CONNECTION_WINDOW_BYTES: u32 = 4 << 20;
 const MAX_CALLS_PER_CONNECTION: u32 = 2048;
-const MAX_HEADER_BYTES: u32 = 8 << 10;
+pub(super) const MAX_HEADER_BYTES: u32 = 8 << 10;
 /// What a connection's HTTP/2 buffers and each of its calls are charged.
 const HTTP2_COST_BYTES: usize = 48 << 10;
 const CALL_COST_BYTES: usize = 8 << 10;

@@ -42,6 +42,7 @@ pub async fn serve_start_status(
             committee.find_role(&key)?;
             let mut builder = h2::server::Builder::new();
             builder.max_concurrent_streams(MAX_CALLS_PER_CONNECTION);
+            builder.max_header_list_size(super::grpc::MAX_HEADER_BYTES);
             let mut connection = builder.handshake(stream).await.ok()?;
             while let Ok((request, mut responder)) = connection.accept().await? {
                 if request.uri().path() == GET_STATUS_PATH {
