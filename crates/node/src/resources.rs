@@ -49,6 +49,8 @@ pub struct NodeOptions {
     pub enclave: EnclaveSource,
     /// R2: the operator declares that the node's disks were restored from a copy.
     pub is_restored: bool,
+    /// Whether the node compresses the batches that it collects. It accepts compressed ones either way.
+    pub compresses_batches: bool,
     pub settings: NodeSettings,
     /// Ignored unless the ledger is a test ledger.
     pub fault_injector: Option<FaultInjector>,

@@ -79,6 +79,9 @@ pub struct Arguments {
     /// Use the enclave that listens on this socket, instead of starting one
     #[arg(long, value_name = "PATH")]
     enclave_socket: Option<PathBuf>,
+    /// Do not compress this node's batches, so that their length reveals nothing about their content
+    #[arg(long, env = "NUVALE_NO_COMPRESSION")]
+    no_compression: bool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -147,7 +150,7 @@ fn is_usage_error(error: &anyhow::Error) -> bool {
 }
 
 fn load_options(
-    Arguments { location, restored, enclave_socket }: Arguments,
+    Arguments { location, restored, enclave_socket, no_compression }: Arguments,
 ) -> anyhow::Result<NodeOptions> {
     let (directory, node_id) = (location.get_directory(), location.node_id);
     let known_epochs = read_epochs(directory.get_cluster_file())?;
@@ -181,6 +184,7 @@ fn load_options(
         data_directory: location.get_data_directory()?,
         enclave,
         is_restored: restored,
+        compresses_batches: !no_compression,
         settings,
         fault_injector: Some(|replica, test_switch| {
             Box::new(FaultyReplica::new(replica, test_switch))

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use nuvale_testkit::local_cluster::{ClusterSpecification, ControlServer};
+use nuvale_testkit::local_cluster::{ClusterSpecification, ControlServer, StatePart};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -154,6 +154,36 @@ async fn a_fault_schedule_runs_on_the_processes_and_is_marked_in_the_report() {
     assert_eq!(report["total"]["failed_count"], 0);
     let check = cluster.invoke_in_directory("check");
     check.with_arguments([get_path(&cluster, "run.history")]).run().await.expect_exit_code(0);
+}
+
+#[tokio::test]
+async fn payment_messages_are_stored_compressed_and_survive_faults() {
+    let mut cluster = TestCluster::create(4).await;
+    cluster.compresses_batches = true;
+    cluster.start_and_wait().await;
+    let workload = (WORKLOAD.replace("min_bytes = 200", "min_bytes = 2048"))
+        .replace("member_count", "payload_format = \"iso20022\"\nmember_count");
+    let steps = r#"
+        { at_s = 0.4, action = "kill", nodes = ["leader"], duration_s = 0.6 },
+        { at_s = 1.4, action = "pause", nodes = ["leader"], duration_s = 0.4 }"#;
+    let bench = invoke_bench_with_faults(&cluster, &workload, steps);
+    supervise_during(&mut cluster, bench.run()).await.expect_exit_code(0);
+    let report = read_report(&cluster, "run");
+    assert_eq!([&report["total"]["failed_count"], &report["verification_error_count"]], [0, 0]);
+    let check = cluster.invoke_in_directory("check");
+    check.with_arguments([get_path(&cluster, "run.history")]).run().await.expect_exit_code(0);
+
+    let node_ids = cluster.list_nodes();
+    cluster.stop_nodes(&node_ids).await.unwrap();
+    for node_id in node_ids {
+        let segment =
+            cluster.get_state_path(node_id, StatePart::Data).join("log/0000000000.segment");
+        // An uncompressed message has this text once.
+        let text = b"</MsgId><CreDtTm>";
+        let text_count = memchr::memmem::find_iter(&fs::read(segment).unwrap(), text).count();
+        assert!((text_count as u64) < count_acknowledged(&report) / 2, "{text_count} messages");
+        cluster.invoke_offline_audit(node_id).run().await.expect_exit_code(0);
+    }
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use nuvale_types::merkle::{Frontier, Subtree, SubtreeSource};
 use nuvale_types::{BlockRef, ControlRecord, Epoch, Height, StreamHead, StreamKey, Submission};
 
 use super::block_search::search_range;
+use super::payloads::GroupCache;
 use super::{Ledger, LedgerReader};
 use crate::index::{BlockRow, Count, SubmissionRow, TableId};
 use crate::{Extent, StorageError};
@@ -155,8 +156,8 @@ impl LedgerReader<'_> {
         };
         let block_row = self.find_block_row(row.extent.offset)?;
         let (extent, bytes, _) = self.read_block_record(block_row)?;
-        let start = (row.extent.offset.byte - extent.offset.byte) as usize;
-        let submission = Submission::decode(bytes.slice(start..start + row.extent.length as usize));
+        let bytes = extent.slice_bytes(&bytes, row.extent);
+        let submission = Submission::decode(GroupCache::default().extract_submission(&row, bytes));
         Ok(submission.or(Err(StorageError::StaleIndex(row.extent.offset)))?.header().previous)
     }
 }

@@ -3,6 +3,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use nuvale_types::compression::{
+    CHUNK_BYTES, DecompressedGroup, GroupHeader, MAX_GROUP_HEADER_BYTES, Packing,
+};
 use nuvale_types::encoding::decode_prefix;
 use nuvale_types::{Digest, Entry, Submission, SubmissionHeader};
 
@@ -10,7 +13,7 @@ use super::LedgerReader;
 use crate::file_id::FileId;
 use crate::index::{EntryEnd, MIN_INDEXED_SUBMISSION_BYTES, SubmissionRow, TableId};
 use crate::log::MAX_READ_GAP_BYTES;
-use crate::{Extent, StorageError};
+use crate::{Extent, LogOffset, StorageError};
 
 /// A cancelled read stops after at most this much, and holds no more in memory at a time.
 const MAX_MERGED_READ_BYTES: usize = 1 << 20;
@@ -28,6 +31,26 @@ struct Location {
     entries: Extent,
     /// How many entries of `entries` precede the selection.
     skipped_count: usize,
+    /// Set for a part of a submission with [`Packing::MultipleChunks`]. The extents then describe it as if it
+    /// were uncompressed.
+    needs_chunks: bool,
+}
+
+/// The last decompressed group, because consecutive submissions often share one.
+#[derive(Default)]
+pub(super) struct GroupCache(Option<(LogOffset, Option<DecompressedGroup>)>);
+
+impl GroupCache {
+    /// Returns the submission of `row`, whose extent has `bytes`. The result is empty if they are malformed.
+    pub fn extract_submission(&mut self, row: &SubmissionRow, bytes: Bytes) -> Bytes {
+        if row.packing == Packing::Uncompressed {
+            return bytes;
+        }
+        self.0.take_if(|(offset, _)| *offset != row.extent.offset);
+        let decompress = || (row.extent.offset, DecompressedGroup::decompress(&bytes).ok());
+        let (_, group) = self.0.get_or_insert_with(decompress);
+        group.as_ref().and_then(|group| group.find_submission(row.packing)).unwrap_or_default()
+    }
 }
 
 impl LedgerReader<'_> {
@@ -42,13 +65,18 @@ impl LedgerReader<'_> {
     ) -> Result<(), StorageError> {
         let locations = selections.iter().map(|selection| self.locate_entries(selection));
         let locations = locations.collect::<Result<Vec<_>, _>>()?;
-        let extents: Vec<_> = (locations.iter())
+        let extents: Vec<_> = (locations.iter().filter(|location| !location.needs_chunks))
             .flat_map(|location| location.header.into_iter().chain([location.entries]))
             .collect();
         let mut contents = ExtentReader { reader: self, extents: &extents, window: None };
+        let mut groups = GroupCache::default();
         for (Selection { row, positions }, location) in selections.iter().zip(locations) {
-            let header = location.header.map(|_| contents.read_next()).transpose()?;
-            let bytes = contents.read_next()?;
+            let mut read_extent = |extent| match location.needs_chunks {
+                true => self.read_chunks(row.extent, extent).map(Option::unwrap_or_default),
+                false => contents.read_next().map(|bytes| groups.extract_submission(row, bytes)),
+            };
+            let header = location.header.map(&mut read_extent).transpose()?;
+            let bytes = read_extent(location.entries)?;
             let first_sequence = row.first_sequence.0 + (positions.start - row.first_position.0);
             let mut entries =
                 decode_entries(header, &bytes, location.skipped_count, first_sequence);
@@ -73,9 +101,15 @@ impl LedgerReader<'_> {
     fn locate_entries(self, selection: &Selection) -> Result<Location, StorageError> {
         let Selection { row, positions } = selection;
         let skipped_count = (positions.start - row.first_position.0) as usize;
-        let whole = Location { header: None, entries: row.extent, skipped_count };
+        let whole =
+            Location { header: None, entries: row.extent, skipped_count, needs_chunks: false };
         let is_whole = skipped_count == 0 && positions.end == row.get_end_position();
-        if is_whole || (row.extent.length as usize) < MIN_INDEXED_SUBMISSION_BYTES {
+        let is_short = match row.packing {
+            Packing::Uncompressed => (row.extent.length as usize) < MIN_INDEXED_SUBMISSION_BYTES,
+            Packing::SingleChunk { .. } => true,
+            Packing::MultipleChunks => false,
+        };
+        if is_whole || is_short {
             return Ok(whole);
         }
         let read_end = |position| self.read_row::<EntryEnd>(TableId::EntryEnds, position);
@@ -90,7 +124,29 @@ impl LedgerReader<'_> {
             header: (skipped_count > 0).then_some(header),
             entries: Extent { offset, length: end.0.saturating_sub(start.0) },
             skipped_count: 0,
+            needs_chunks: row.packing == Packing::MultipleChunks,
         })
+    }
+
+    /// Reads and decompresses only the chunks of `group` that have `extent`, which is given as if the group
+    /// were uncompressed. Returns `None` if the group is malformed.
+    fn read_chunks(self, group: Extent, extent: Extent) -> Result<Option<Bytes>, StorageError> {
+        let read_range = |range: Range<usize>| {
+            let [start, end] = [range.start, range.end].map(|it| it.min(group.length as usize));
+            let extents =
+                &[Extent { offset: group.offset.advance(start), length: (end - start) as u32 }];
+            ExtentReader { reader: self, extents, window: None }.read_next()
+        };
+        let header_bytes = read_range(0..MAX_GROUP_HEADER_BYTES)?;
+        let Ok(header) = GroupHeader::decode(&header_bytes) else { return Ok(None) };
+        let start = (extent.offset.byte - group.offset.byte) as usize;
+        let chunks = start / CHUNK_BYTES..(start + extent.length as usize).div_ceil(CHUNK_BYTES);
+        let (compressed, mut output) =
+            (read_range(header.locate_chunks(chunks.clone()))?, Vec::new());
+        let result = header.decompress_chunks(chunks, &compressed, &mut output);
+        let (output, start) = (Bytes::from(output), start % CHUNK_BYTES);
+        let range = start..start + extent.length as usize;
+        Ok((result.is_ok() && range.end <= output.len()).then(|| output.slice(range)))
     }
 }
 

@@ -32,7 +32,7 @@ pub fn list_damage_causes(directory: &Path) -> Vec<DamageCause> {
 }
 
 /// Lets the scrubber find all damage, repairs it, and checks that the log alone gives the ledger.
-fn scrub_and_repair(directory: &Path, history: &History) {
+pub fn scrub_and_repair(directory: &Path, history: &History) {
     let node = TestNode::open(directory, enable_scrubber(build_options()));
     wait_until("the log is repaired", || {
         node.repair_from(history);

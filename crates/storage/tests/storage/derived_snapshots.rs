@@ -12,7 +12,7 @@ use crate::harness::*;
 use crate::join::build_snapshot;
 
 /// Damages the first `damaged_count` blocks from `first_index`, and the first page of each of `tables`.
-fn assert_derived_snapshot(
+pub fn assert_derived_snapshot(
     history: &History,
     first_index: usize,
     damaged_count: usize,

@@ -186,7 +186,7 @@ impl History {
         self.leaves.push(Leaf::Configuration(record));
     }
 
-    fn push_commit(&mut self, commit: Commit) {
+    pub fn push_commit(&mut self, commit: Commit) {
         for (_, submission) in commit.blocks[0].iter_appended() {
             self.leaves.extend(submission.iter_entries().map(Leaf::Entry));
         }

@@ -52,6 +52,8 @@ pub struct LocalCluster {
     link_proxy: Option<LinkProxy>,
     /// Set, or removed if `None`, in the environment of each node that starts from now on.
     pub node_variables: Vec<(String, Option<String>)>,
+    /// Applies to each node that starts from now on.
+    pub compresses_batches: bool,
 }
 
 /// A node process that ended although the supervisor did not stop it.
@@ -92,6 +94,7 @@ impl LocalCluster {
             added_ports: Vec::new(),
             link_proxy: None,
             node_variables: Vec::new(),
+            compresses_batches: true,
         })
     }
 
@@ -250,6 +253,10 @@ impl LocalCluster {
         command.arg("--node").arg(node_id.to_string());
         if let Some(state_directory) = &self.state_directory {
             command.arg("--state-dir").arg(state_directory);
+        }
+        if !self.compresses_batches {
+            // Earlier releases ignore the variable, and would refuse the option.
+            command.env("NUVALE_NO_COMPRESSION", "true");
         }
         for (name, value) in &self.node_variables {
             command.env_remove(name).envs(value.iter().map(|value| (name, value)));

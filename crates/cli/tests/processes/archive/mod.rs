@@ -120,6 +120,14 @@ async fn history_in_a_directory_serves_reads_receipts_catch_up_and_audits() {
 }
 
 #[tokio::test]
+async fn compressed_history_serves_reads_receipts_catch_up_and_audits() {
+    let mut cluster = TestCluster::create(4).await;
+    cluster.compresses_batches = true;
+    let (_, url) = get_archive_directory(&cluster);
+    check_archived_history(&mut cluster, &url).await;
+}
+
+#[tokio::test]
 async fn an_audit_names_each_defect_of_an_archive() {
     let mut cluster = TestCluster::create(4).await;
     let (path, url) = get_archive_directory(&cluster);
