@@ -24,6 +24,7 @@ mod ranking;
 mod rejoin;
 mod repeater;
 mod replica;
+mod roles;
 mod settings;
 mod state_machine;
 mod status;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_flow::peer::Channel;
+use nuvale_flow::peer::{Channel, Roles};
 use nuvale_types::{
     Block, BlockId, Certificate, Digest, Epoch, EpochProof, Evidence, Height, Lock, NodeId,
     Signature, SignedStatement, Timeout, View,
@@ -45,6 +45,12 @@ pub enum Message {
         /// The proposal lacks a quorum of votes at the leader, so some may have been lost.
         needs_votes: bool,
         certificate: Option<Arc<Certificate>>,
+    },
+
+    /// The leader's choice in `view`.
+    Roles {
+        view: View,
+        roles: Roles,
     },
 
     /// V1: the sender's timeout, or the quorum of timeouts on which it entered its view.

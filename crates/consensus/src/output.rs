@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use nuvale_enclave::Request;
 use nuvale_execution::{Commit, LogRecord};
+use nuvale_flow::peer::Roles;
 use nuvale_types::{Batch, Epoch, EpochChain, NodeId, VerifiedEvidence};
 
 use crate::{Envelope, Message, PageRequest, StoreRequest};
@@ -32,6 +33,8 @@ pub enum Output {
     /// This node's batch will not be proposed. Its submissions need another batch, and its bytes no
     /// longer count against the node's credit.
     DiscardBatch(Arc<Batch>),
+    /// For the routes of batches, and for the append stage.
+    SetRoles(Arc<Roles>),
     /// Append to the log, and report progress with `Input::LogDurable`.
     Append(LogRecord),
     /// Answer with `Input::EnclaveResponse`.

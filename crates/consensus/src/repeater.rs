@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use nuvale_types::{BlockId, Height, Lock};
+use nuvale_flow::peer::Roles;
+use nuvale_types::{BlockId, Height, Lock, NodeId};
 
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
@@ -48,24 +49,33 @@ impl Repeater {
     pub fn send_echoes(
         &mut self,
         echoes: Vec<Vote>,
+        roles: &Roles,
         config: &EpochConfig,
         environment: &mut Environment,
     ) {
         if let Some(&last) = echoes.last() {
             self.last_echo = Some(Repetition::new(last, environment.now()));
-            route_message(last.block, Message::Echoes(echoes), config, &mut environment.outbox);
+            route_message(
+                [roles.collector_id],
+                Message::Echoes(echoes),
+                config,
+                &mut environment.outbox,
+            );
         }
     }
 
     pub fn send_votes(
         &mut self,
         votes: Vec<Vote>,
+        roles: &Roles,
         config: &EpochConfig,
         environment: &mut Environment,
     ) {
         if let Some(&last) = votes.last() {
             self.last_vote = Some(Repetition::new(last, environment.now()));
-            route_message(last.block, Message::Votes(votes), config, &mut environment.outbox);
+            let others = roles.ingress_ids.iter().filter(|node_id| **node_id != roles.leader_id);
+            let recipients = others.copied().chain([roles.leader_id]);
+            route_message(recipients, Message::Votes(votes), config, &mut environment.outbox);
         }
     }
 
@@ -83,7 +93,12 @@ impl Repeater {
         let echo = poll_vote(&mut self.last_echo).map(|echo| Message::Echoes(vec![echo]));
         let vote = poll_vote(&mut self.last_vote).map(|vote| Message::Votes(vec![vote]));
         for message in echo.into_iter().chain(vote) {
-            route_message(block, message, config, &mut environment.outbox);
+            route_message(
+                [config.committee.get_leader(block.view)],
+                message,
+                config,
+                &mut environment.outbox,
+            );
         }
     }
 
@@ -113,12 +128,17 @@ impl Repeater {
     }
 }
 
-/// `message` has echoes or votes, the last of which is for `block`.
-fn route_message(block: BlockId, message: Message, config: &EpochConfig, outbox: &mut Outbox) {
-    let leader_id = config.committee.get_leader(block.view);
-    match config.settings.vote_routing {
-        VoteRouting::All => outbox.broadcast(message),
-        VoteRouting::Leader if leader_id == config.node_id => {}
-        VoteRouting::Leader => outbox.send(leader_id, message),
+/// `message` has echoes or votes. Only `recipients` get it, unless votes go to all nodes.
+fn route_message(
+    recipients: impl IntoIterator<Item = NodeId>,
+    message: Message,
+    config: &EpochConfig,
+    outbox: &mut Outbox,
+) {
+    if config.settings.vote_routing == VoteRouting::All {
+        return outbox.broadcast(message);
+    }
+    for recipient in recipients.into_iter().filter(|node_id| *node_id != config.node_id) {
+        outbox.send(recipient, message.clone());
     }
 }

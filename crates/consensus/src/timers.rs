@@ -23,8 +23,8 @@ pub(crate) enum Timer {
     LeaderChangeRepeat,
     /// A missing block or batch is requested.
     Fetch,
-    /// An own batch that no proposal has named is offered to the leader.
-    Offer,
+    /// The collector has sent no lock for an echo.
+    Lock,
     /// The last certificate gets a log record of its own.
     CertificateRecord,
 }

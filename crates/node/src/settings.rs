@@ -103,6 +103,7 @@ pub struct Tuning {
     /// adds a hop. Turn it on if packets or a busy origin's link limit a smaller cluster: see
     /// `journal/large-clusters.md`.
     pub relay_batches: Option<bool>,
+    pub ingress_node_count: Option<u8>,
     pub batch_interval_us: Option<u32>,
     pub block_interval_us: Option<u32>,
     pub pipeline_depth: Option<NonZeroU64>,
@@ -126,6 +127,7 @@ impl NodeSettings {
             vote_routing: tuning
                 .votes_to_leader
                 .map(|to_leader| if to_leader { VoteRouting::Leader } else { VoteRouting::All }),
+            ingress_node_count: tuning.ingress_node_count.map(usize::from),
             batch_interval: tuning
                 .batch_interval_us
                 .map(|interval| Duration::from_micros(interval.into())),

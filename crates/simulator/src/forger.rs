@@ -107,6 +107,7 @@ impl Forgery<'_> {
                 self.alter_certificate(certificate);
             }
             Message::Heartbeat { proposal, .. } => self.alter_block_id(proposal),
+            Message::Roles { roles, .. } => alter_list(&mut roles.ingress_ids, self.random),
             Message::Timeouts(timeouts) => {
                 let (identity, mut view) = (&self.forger.identity, timeouts[0].view);
                 alter_number(&mut view.0, self.random);

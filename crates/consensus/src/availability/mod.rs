@@ -9,7 +9,6 @@ mod served;
 mod stale;
 #[cfg(test)]
 mod tests;
-mod unproposed;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,14 +17,13 @@ use nuvale_execution::{BatchEffect, Commit};
 use nuvale_types::{Batch, Block, BlockId, Digest, NodeId, View};
 
 use self::batch_requests::BatchRequests;
+use self::fetch::Fetcher;
 pub(crate) use self::fetch::MAX_BLOCKS_PER_REPLY;
-use self::fetch::{Fetcher, get_fetch_delay};
 use self::inbound_link::InboundLink;
 pub(crate) use self::pool::{Pool, PooledBatch, Source};
 pub(crate) use self::serve::{answer_batch_query, serve_blocks, serve_certificate};
 use self::served::ServedBatches;
 use self::stale::{StaleBatches, send_offers};
-use self::unproposed::UnproposedBatches;
 use crate::core::{BlockKey, Chain};
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
@@ -60,7 +58,6 @@ pub(crate) struct Availability {
     batch_requests: BatchRequests,
     pub served_batches: ServedBatches,
     stale_batches: StaleBatches,
-    unproposed_batches: UnproposedBatches,
     scanned_at: Timestamp,
     /// When the oldest useful batch with entries arrived, as of the last scan.
     pub oldest_batch_at: Option<Timestamp>,
@@ -74,7 +71,6 @@ impl Availability {
             batch_requests: BatchRequests::default(),
             served_batches: ServedBatches::default(),
             stale_batches: StaleBatches::new(config.committee.get_leader(view), now),
-            unproposed_batches: UnproposedBatches::default(),
             scanned_at: now,
             oldest_batch_at: None,
             config,
@@ -119,10 +115,6 @@ impl Availability {
         batch: &Arc<Batch>,
         environment: &mut Environment,
     ) {
-        if sender == self.config.node_id && self.config.settings.vote_routing == VoteRouting::Leader
-        {
-            self.unproposed_batches.insert_batch(batch.digest(), environment.now());
-        }
         self.insert_batch(sender, batch.clone(), environment);
     }
 
@@ -300,10 +292,6 @@ impl Availability {
         self.fetcher.record_proposal(self.config.committee.get_leader(block.view), block, now);
     }
 
-    pub fn record_proposed_batches(&mut self, block: &Block) {
-        self.unproposed_batches.remove_proposed(block);
-    }
-
     /// Where followers fetch the batches of this node's proposal first. The leader of a large cluster
     /// could not serve the whole group of a failed relay.
     pub fn list_origins(&self, block: &Block) -> Vec<NodeId> {
@@ -328,8 +316,5 @@ impl Availability {
         batch_requests.expire_requests(pool, environment);
         fetcher.request_missing_data(demand, config, chain, pool, batch_requests, environment);
         batch_requests.request_offered_batches(pool, environment);
-        let timeout = demand.commit_latency + get_fetch_delay(demand, &self.config.settings);
-        let leader_id = self.config.committee.get_leader(demand.view);
-        self.unproposed_batches.offer_overdue(leader_id, timeout, &self.pool, environment);
     }
 }

@@ -247,26 +247,6 @@ fn a_sender_that_names_many_origins_evicts_only_its_own_batches() {
 }
 
 #[test]
-fn an_own_batch_that_no_proposal_names_is_offered_once_in_a_large_cluster() {
-    let (config, chain) = (build_sized_config(NODE_ID, 31), build_chain(&[]));
-    let (mut availability, mut environment) =
-        (Availability::new(config, View(1), START_TIME), build_environment(NODE_ID));
-    let demand = Demand {
-        has_view_started: true,
-        commit_latency: Duration::from_millis(40),
-        ..build_demand()
-    };
-    let batch = build_batch(NODE_ID, 0, &sign_stream::<1>(0, 1));
-    availability.handle_batch(NODE_ID, &batch, &mut environment);
-    let is_offered = |_: &u32| {
-        availability.request_missing_data(&demand, &chain, &mut environment);
-        environment.advance_time(Duration::from_millis(1));
-        environment.take_messages().contains(&Message::OfferBatches(vec![batch.digest()]))
-    };
-    assert_eq!((0..400).filter(is_offered).collect::<Vec<_>>(), [60]);
-}
-
-#[test]
 fn the_next_blocks_and_the_newest_outlast_a_flood_of_pending_blocks() {
     let mut chain = build_chain(&[]);
     let commit = ChainBuilder::new(build_committee(7, 1)).commit_batches(Vec::new());

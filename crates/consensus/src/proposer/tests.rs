@@ -3,15 +3,13 @@ use std::time::Duration;
 
 use nuvale_types::{Batch, NodeId, Submission};
 
-use super::selection::{BatchDelays, BatchSelector, Selection};
+use super::selection::{BatchSelector, Selection};
 use crate::Timestamp;
 use crate::availability::{Pool, Source};
 use crate::core::Chain;
 use crate::fixtures::*;
 
 const GAP_TIMEOUT: Duration = Duration::from_millis(5);
-const DELAYS: BatchDelays =
-    BatchDelays { gap_timeout: GAP_TIMEOUT, own_batch_delay: Duration::from_millis(2) };
 
 struct TestLeader {
     selector: BatchSelector,
@@ -50,7 +48,7 @@ impl TestLeader {
 
     fn select_batches(&mut self) -> Selection {
         let mut builder = self.chain.state().start_block(&[]);
-        self.selector.take_batches(&mut builder, &self.pool, DELAYS, self.now)
+        self.selector.take_batches(&mut builder, &self.pool, GAP_TIMEOUT, self.now)
     }
 
     /// Has `sender` deliver batches in the name of `origin` that every follower fetches.
@@ -166,16 +164,6 @@ fn the_successors_of_a_lost_batch_follow_it_as_soon_as_it_arrives() {
     assert_eq!((batches, useless), (vec![unrelated], vec![]));
     let first = leader.add_batch(1, 1, &[&first]);
     assert_eq!(leader.select_batches().batches, [first, second, third]);
-}
-
-#[test]
-fn an_own_batch_waits_for_its_relays() {
-    let mut leader = TestLeader::new(&[]);
-    let [own, other] =
-        [0, 1].map(|origin| leader.add_batch(origin, 0, &[&sign_stream::<1>(origin.into(), 1)[0]]));
-    assert_eq!(leader.select_batches().batches, [other]);
-    leader.now += DELAYS.own_batch_delay;
-    assert_eq!(leader.select_batches().batches, [own]);
 }
 
 #[test]

@@ -30,7 +30,6 @@ impl Replica {
         // A second block at one height is evidence already. It is fetched again if it ever matters.
         if !self.core.chain().has_block_at(id.view, id.height) {
             self.availability.record_proposal(id, now);
-            self.availability.record_proposed_batches(&block);
             self.insert_block(sender, id, block, origins);
         }
         Ok(())
@@ -182,6 +181,7 @@ impl Replica {
         self.core.insert_votes(sender, votes)?;
         let epoch = self.config.epoch();
         for vote in votes {
+            self.roles.record_vote(sender, vote.block, self.environment.now());
             if epoch == self.config.epoch() && self.core.is_collecting_votes(vote.block) {
                 self.count_votes(vote.block);
             }
@@ -239,9 +239,10 @@ impl Replica {
             return self.enter_epoch();
         }
         self.measure_commit(&commit);
+        self.roles.record_commit(&commit);
         self.anchor_watch.record_commit(&commit, self.core.view(), now);
         if let Some(proposer) = &mut self.proposer {
-            proposer.record_commit(&commit);
+            proposer.record_commit(&commit, self.roles.get_roles());
         }
         let has_uncommitted_block = self.core.chain().iter_validated().next().is_some();
         if self.certificate_records.poll_burst_end(

@@ -119,6 +119,7 @@ impl Replica {
                 self.handle_heartbeat(sender, proposal, needs_votes);
                 certificate.map_or(Ok(()), |certificate| self.handle_certificate(certificate))?;
             }
+            Message::Roles { view, roles } => self.handle_roles(sender, view, roles)?,
             Message::Timeouts(timeouts) => {
                 self.pacemaker.handle_timeouts(sender, &timeouts, &mut self.environment)?
             }
@@ -254,7 +255,12 @@ impl Replica {
             EnclaveEvent::Echoed(echoes) => self.send_echoes(echoes),
             EnclaveEvent::Voted { votes, ready_at } => {
                 self.pacemaker.record_vote(ready_at, self.environment.now());
-                self.repeater.send_votes(votes.clone(), &self.config, &mut self.environment);
+                self.repeater.send_votes(
+                    votes.clone(),
+                    self.roles.get_roles(),
+                    &self.config,
+                    &mut self.environment,
+                );
                 // The only error is that a new epoch has taken this node's vote away.
                 let _ = self.handle_votes(self.config.node_id, &votes);
             }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use nuvale_types::{BlockId, Lock, NodeId, Signature, VerifyError};
+use nuvale_flow::peer::Roles;
+use nuvale_types::{BlockId, Lock, NodeId, Signature, VerifyError, View};
 
 use super::Replica;
 use crate::{Message, Vote, VoteRouting};
@@ -23,7 +24,37 @@ impl Replica {
     pub(super) fn send_echoes(&mut self, echoes: Vec<Vote>) {
         // The only error is that a new epoch has taken this node's vote away.
         let _ = self.handle_echoes(self.config.node_id, &echoes);
-        self.repeater.send_echoes(echoes, &self.config, &mut self.environment);
+        echoes
+            .last()
+            .into_iter()
+            .for_each(|echo| self.roles.record_echo(*echo, self.environment.now()));
+        self.repeater.send_echoes(
+            echoes,
+            self.roles.get_roles(),
+            &self.config,
+            &mut self.environment,
+        );
+    }
+
+    pub(super) fn handle_roles(
+        &mut self,
+        sender: NodeId,
+        view: View,
+        roles: Roles,
+    ) -> Result<(), VerifyError> {
+        let outbox = &mut self.environment.outbox;
+        // The former collector may have lost the last echo.
+        if let Some(echo) = self.roles.handle_assignment(sender, view, roles, outbox)? {
+            self.send_echoes(vec![echo]);
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_collector(&mut self) {
+        let locked_height = (self.core.find_uncertified_lock())
+            .map_or(self.core.chain().get_certified_height(), |lock| lock.block.height);
+        let round_trip = self.pacemaker.get_quorum_round_trip();
+        self.roles.check_collector(locked_height, round_trip, &mut self.environment);
     }
 
     pub(super) fn handle_echoes(
@@ -33,6 +64,7 @@ impl Replica {
     ) -> Result<(), VerifyError> {
         let locks = self.core.insert_echoes(sender, echoes, self.environment.now())?;
         self.announce_locks(locks);
+        self.roles.record_received_echoes(sender, echoes, &mut self.environment);
         Ok(())
     }
 

@@ -126,6 +126,7 @@ impl Replica {
         else {
             return;
         };
+        self.roles.record_proposal(id, &mut self.environment);
         let origins = self.availability.list_origins(&block);
         self.environment.outbox.broadcast(Message::Proposal { block: block.clone(), origins });
         // S1: the leader validates and votes as any other node does.

@@ -30,6 +30,7 @@ use crate::pacemaker::{Pacemaker, Participation};
 use crate::proposer::Proposer;
 use crate::rejoin::Rejoin;
 use crate::repeater::Repeater;
+use crate::roles::RoleTracker;
 use crate::time::{AnchorWatch, CloseCollector};
 use crate::{Envelope, Input, Output, Settings, SettingsOverrides, Status, Timestamp};
 
@@ -58,6 +59,7 @@ pub struct Replica {
     /// Set while this node proposes.
     proposer: Option<Proposer>,
     repeater: Repeater,
+    roles: RoleTracker,
     certificate_records: CertificateRecords,
     next_epoch_messages: EarlyMessages,
     rejoin: Rejoin,
@@ -86,8 +88,10 @@ impl Replica {
         let mut chain = Chain::new(state, recent_blocks.clone());
         chain.windows = windows;
         let core = Core::new(config.clone(), chain, counter, last_votes);
+        let mut environment = Environment::new(options.node_id, config.epoch(), now);
         let mut replica = Self {
-            environment: Environment::new(options.node_id, config.epoch(), now),
+            roles: RoleTracker::new(config.clone(), core.view(), &mut environment.outbox),
+            environment,
             pacemaker: Pacemaker::new(config.clone(), options.host_key.clone(), core.view(), now),
             availability: Availability::new(config.clone(), core.view(), now),
             catch_up: CatchUp::default(),
@@ -135,6 +139,7 @@ impl Replica {
         self.pacemaker.measure_writes(self.core.count_writes(), &mut self.environment);
         self.advance_proposer();
         self.repeat_lock();
+        self.check_collector();
         match self.advance_catch_up() {
             true => self.defer_fetches(),
             false => self.request_missing_data(),
@@ -281,6 +286,7 @@ impl Replica {
         self.pacemaker.enter_view(view, self.environment.now());
         self.availability.enter_view(view, self.environment.now());
         self.core.enter_view(view);
+        self.roles.enter_view(view, &mut self.environment.outbox);
         self.anchor_watch = AnchorWatch::default();
         (self.proposer, self.repeater) = (None, Repeater::default());
     }
@@ -294,6 +300,8 @@ impl Replica {
         self.core.enter_epoch(self.config.clone());
         self.pacemaker.enter_epoch(self.config.clone(), self.core.view(), now);
         self.catch_up.reset_transfer(now);
+        self.roles =
+            RoleTracker::new(self.config.clone(), self.core.view(), &mut self.environment.outbox);
         self.availability = Availability::new(self.config.clone(), self.core.view(), now);
         (self.proposer, self.repeater) = (None, Repeater::default());
         self.update_excluded_leaders();

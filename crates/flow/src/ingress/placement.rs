@@ -1,13 +1,15 @@
-//! Sheds writers when this node originates more than its share of the load.
+//! Sends writers to the ingress nodes, and sheds them when this node originates more than its share of
+//! the load.
 //!
-//! A certificate holds the votes that arrived first. So a node's share is proportional to the number of
-//! certificates with its vote: a node that is slow, far or down has little or none.
+//! Ingress nodes have equal shares. Without them, a node's share is proportional to the number of
+//! certificates with its vote, which hold the votes that arrived first: a node that is slow, far or
+//! down has little or none.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nuvale_types::{Certificate, NodeId};
+use nuvale_types::{Certificate, MemberId, NodeId};
 
 use crate::{CallId, Timestamp};
 
@@ -19,6 +21,8 @@ const MIN_EXCESS_BYTES: usize = 512 << 10;
 const MAX_MOVES_PER_PERIOD: usize = 16;
 /// Every commit waits for the leader, so each other node's votes count this many times as much.
 const FOLLOWER_WEIGHT: usize = 2;
+/// A writer that stays for this many periods may find its ingress node far or faulty, and gets the next.
+const PERIODS_PER_SUGGESTION: usize = 3;
 
 #[derive(Clone, Copy, Default)]
 struct NodeLoad {
@@ -28,12 +32,20 @@ struct NodeLoad {
 
 #[derive(Clone, Default)]
 pub struct Placement {
+    /// See [`crate::peer::Roles`].
+    pub ingress_ids: Vec<NodeId>,
     period_start: Timestamp,
     nodes: BTreeMap<NodeId, NodeLoad>,
 }
 
 impl Placement {
     pub fn record_certificate(&mut self, certificate: &Certificate, leader_id: NodeId) {
+        if !self.ingress_ids.is_empty() {
+            return self
+                .ingress_ids
+                .iter()
+                .for_each(|id| self.nodes.entry(*id).or_default().weight += 1);
+        }
         for vote in &certificate.votes {
             let weight = if vote.node_id == leader_id { 1 } else { FOLLOWER_WEIGHT };
             self.nodes.entry(vote.node_id).or_default().weight += weight;
@@ -42,6 +54,24 @@ impl Placement {
 
     pub fn record_batch(&mut self, origin: NodeId, cost_bytes: usize) {
         self.nodes.entry(origin).or_default().cost_bytes += cost_bytes;
+    }
+
+    /// Whether all writers of `own_id` should move to ingress nodes.
+    pub fn is_redirecting(&self, own_id: NodeId) -> bool {
+        !self.ingress_ids.is_empty() && !self.ingress_ids.contains(&own_id)
+    }
+
+    /// The node for a writer that has stayed at `own_id` for `period_count` periods. An ingress node
+    /// names itself, so that the writer does not return to a former one.
+    pub fn choose_ingress(
+        &self,
+        own_id: NodeId,
+        member_id: MemberId,
+        period_count: usize,
+    ) -> Option<NodeId> {
+        let index = (member_id.0 as usize + period_count / PERIODS_PER_SUGGESTION)
+            .checked_rem(self.ingress_ids.len())?;
+        Some(if self.is_redirecting(own_id) { self.ingress_ids[index] } else { own_id })
     }
 
     pub fn is_period_over(&self, now: Timestamp) -> bool {
@@ -55,8 +85,8 @@ impl Placement {
         mut calls: Vec<(usize, CallId)>,
         now: Timestamp,
     ) -> Vec<(CallId, NodeId)> {
-        let Self { nodes, period_start } =
-            std::mem::replace(self, Self { period_start: now, ..Self::default() });
+        let nodes = std::mem::take(&mut self.nodes);
+        let period_start = std::mem::replace(&mut self.period_start, now);
         let total_bytes: usize = nodes.values().map(|node| node.cost_bytes).sum();
         let total_weight: usize = nodes.values().map(|node| node.weight).sum();
         let get_share = |node: &NodeLoad| total_bytes * node.weight / total_weight.max(1);
@@ -110,8 +140,7 @@ mod tests {
             let nodes =
                 BTreeMap::from_iter((0..4).map(|index| (NodeId(index), get_load(index.into()))));
             for (own_id, calls) in nodes.keys().zip(calls) {
-                let mut placement =
-                    Placement { period_start: Timestamp::ZERO, nodes: nodes.clone() };
+                let mut placement = Placement { nodes: nodes.clone(), ..Placement::default() };
                 for (call_id, node_id) in placement.end_period(*own_id, calls, PERIOD) {
                     node_ids[call_id.0 as usize] = node_id;
                 }

@@ -8,7 +8,6 @@ use crate::limits::PING_INTERVAL;
 
 /// From this size on, packets cost more than an extra hop or wait does.
 const MIN_LARGE_CLUSTER_NODES: usize = 20;
-const MAX_INTERVAL: Duration = Duration::from_millis(20);
 /// About the commit latency of a small cluster with idle processors. Only the excess is a queue.
 const UNLOADED_LATENCY: Duration = Duration::from_millis(3);
 /// The part of it that a vote's write takes.
@@ -27,30 +26,19 @@ pub fn is_large_cluster(node_count: usize) -> bool {
 pub enum SendInterval {
     /// An origin's batches.
     Batch,
-    /// A relay's writes to one node.
-    Forward,
     /// The leader's proposals.
     Block,
 }
 
 impl SendInterval {
     pub fn get_duration(self, node_count: usize, commit_latency: Duration) -> Duration {
-        if !is_large_cluster(node_count) {
-            let unloaded_latency = match self {
-                Self::Batch => UNLOADED_LATENCY,
-                Self::Block => UNLOADED_WRITE_LATENCY,
-                Self::Forward => return Duration::ZERO,
-            };
-            return (commit_latency.saturating_sub(unloaded_latency)
-                / SMALL_CLUSTER_SENDS_PER_LATENCY)
-                .min(MAX_SMALL_CLUSTER_INTERVAL);
-        }
-        let sends_per_latency = match self {
-            Self::Batch => 6,
-            Self::Forward => 8,
-            Self::Block => 5,
+        let unloaded_latency = match self {
+            _ if is_large_cluster(node_count) => return Duration::ZERO,
+            Self::Batch => UNLOADED_LATENCY,
+            Self::Block => UNLOADED_WRITE_LATENCY,
         };
-        (commit_latency / sends_per_latency).min(MAX_INTERVAL)
+        (commit_latency.saturating_sub(unloaded_latency) / SMALL_CLUSTER_SENDS_PER_LATENCY)
+            .min(MAX_SMALL_CLUSTER_INTERVAL)
     }
 }
 

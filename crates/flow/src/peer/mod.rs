@@ -6,6 +6,7 @@ mod input_queue;
 mod intervals;
 mod outbox;
 mod relay;
+mod roles;
 mod routes;
 
 pub use backlog::{Backlog, BacklogMeter};
@@ -13,4 +14,5 @@ pub use channel::Channel;
 pub use input_queue::{ConnectionId, InputQueue};
 pub use intervals::{SendInterval, get_ping_interval, is_large_cluster};
 pub use outbox::{Outbox, OutboxFull, Urgency};
+pub use roles::Roles;
 pub use routes::{Route, Routes};

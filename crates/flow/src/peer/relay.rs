@@ -1,128 +1,105 @@
 //! Chooses the node that forwards an origin's batch to one group of a large cluster.
 //!
-//! A block waits for its slowest batch, so one overloaded relay would delay every commit.
+//! A block waits for its slowest batch, so one overloaded relay delays its whole group. The groups
+//! therefore have equally many fast nodes, which take equal turns.
+
+use std::collections::BTreeMap;
 
 use nuvale_types::NodeId;
-use rand::SeedableRng;
-use rand::seq::SliceRandom;
 
-use crate::{MovingAverage, Random};
+use super::Roles;
 
 /// An origin uses one more relay per group for each this many bytes of a batch, so that many nodes
-/// share the copies of a busy member's entries.
-const BATCH_BYTES_PER_RELAY: usize = 4 << 10;
-/// A node is lagging once this many certificates in a row lack its vote.
-const LAGGING_CERTIFICATE_COUNT: u64 = 8;
-/// A node is slow if its vote latency exceeds this share of its group's median by the margin.
-const SLOW_LATENCY_PERCENT: u64 = 120;
-const SLOW_LATENCY_MARGIN_US: u64 = 500;
-/// A relay is unreliable while its `loss_score` exceeds its group's lowest by this much.
-const LOSS_SCORE_MARGIN: f32 = 1.5;
-/// The factors on a relay's `loss_score` for each batch of its group that it gets, and does not get.
-const USED_RELAY_DECAY: f32 = 1.0 - 1.0 / 8.0;
-const UNUSED_RELAY_DECAY: f32 = 1.0 - 1.0 / 4096.0;
+/// share the copies under load, and a block depends on few relays without.
+const BATCH_BYTES_PER_RELAY: usize = 2 << 10;
+/// A relay that has lost a batch is avoided for this many batches...
+const MIN_SUSPENSION_BATCH_COUNT: u64 = 512;
+/// ...and this many times as long if it loses another one soon after its return.
+const SUSPENSION_FACTOR: u64 = 8;
+const MAX_SUSPENSION_BATCH_COUNT: u64 = 1 << 18;
 
-/// What an origin knows of a possible relay.
-#[derive(Debug)]
-pub struct Candidate {
-    pub node_id: NodeId,
-    pub is_leader: bool,
-    /// The certificates since the last one with its vote.
-    pub missed_certificate_count: u64,
-    /// As it reports it. A short one shows that it has cores to spare.
-    pub vote_latency_us: MovingAverage<4>,
-    /// A decaying count of the batches that its whole group has had to fetch.
-    loss_score: f32,
+/// About √(n/2).
+pub fn count_groups(node_count: usize) -> usize {
+    node_count.div_ceil(2).isqrt()
 }
 
-impl Candidate {
-    /// Lower is better. The leader comes last, because every commit waits for its link.
-    fn get_rank(&self) -> (bool, bool) {
-        (self.is_leader, self.missed_certificate_count >= LAGGING_CERTIFICATE_COUNT)
-    }
-}
-
-/// One group without the origin itself.
-#[derive(Debug)]
+/// Nodes with the same [`Roles`] form the same groups.
+#[derive(Debug, Default)]
 pub struct RelayGroup {
-    /// In the order in which the origin prefers them.
-    pub candidates: Vec<Candidate>,
-    batch_count: usize,
+    /// The preferred relays, then the slow nodes, then the nodes with a role.
+    pub node_ids: Vec<NodeId>,
+    preferred_count: usize,
 }
 
-/// Divides `node_ids` into about √(n/2) groups whose sizes differ by at most one. The group of `own_id`
-/// is the first.
-pub fn form_groups(node_ids: &[NodeId], own_id: NodeId) -> Vec<RelayGroup> {
-    let group_count = node_ids.len().div_ceil(2).isqrt();
-    let own_index = node_ids.iter().position(|node_id| *node_id == own_id).unwrap_or(0);
-    let build_candidate = |&node_id| Candidate {
-        node_id,
-        is_leader: false,
-        missed_certificate_count: 0,
-        vote_latency_us: MovingAverage::default(),
-        loss_score: 0.0,
-    };
-    // Each origin has its own order, which spreads the origins over the relays.
-    let mut random = Random::seed_from_u64(own_id.0.into());
-    let form_group = |index| {
-        let members = node_ids.iter().skip(index % group_count).step_by(group_count);
-        let mut candidates: Vec<_> =
-            members.filter(|node_id| **node_id != own_id).map(build_candidate).collect();
-        candidates.shuffle(&mut random);
-        RelayGroup { candidates, batch_count: 0 }
-    };
-    (own_index..own_index + group_count).map(form_group).collect()
+/// Divides `node_ids` without the leader into groups whose sizes differ by at most one.
+pub fn form_groups(node_ids: &[NodeId], roles: Option<&Roles>) -> Vec<RelayGroup> {
+    let is_follower = |node_id: &&NodeId| roles.is_none_or(|roles| roles.leader_id != **node_id);
+    let get_rank = |id: NodeId| roles.map(|it| (it.has_role(id), it.slow_ids.contains(&id)));
+    let mut ranked: Vec<_> = node_ids
+        .iter()
+        .filter(is_follower)
+        .map(|id| (get_rank(*id).unwrap_or_default(), *id))
+        .collect();
+    ranked.sort_unstable();
+    let group_count = count_groups(node_ids.len());
+    let mut groups = Vec::from_iter((0..group_count).map(|_| RelayGroup::default()));
+    for (index, (rank, node_id)) in ranked.into_iter().enumerate() {
+        let group = &mut groups[index % group_count];
+        group.node_ids.push(node_id);
+        group.preferred_count += usize::from(rank == (false, false));
+    }
+    groups
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Suspension {
+    /// The index of the first batch after it.
+    end_index: u64,
+    batch_count: u64,
+}
+
+/// The relays that have lost batches of this origin.
+#[derive(Debug, Default)]
+pub struct Suspensions(BTreeMap<NodeId, Suspension>);
+
+impl Suspensions {
+    /// `relay` has lost the batch with `lost_index`, and the next batch has `next_index`.
+    pub fn record_loss(&mut self, relay: NodeId, lost_index: u64, next_index: u64) {
+        let Suspension { end_index, batch_count } = self.0.entry(relay).or_default();
+        // The batches that were in flight at the first loss count once.
+        if lost_index >= *end_index {
+            let is_repeated = lost_index < *end_index + *batch_count;
+            *batch_count = (SUSPENSION_FACTOR * *batch_count * u64::from(is_repeated))
+                .clamp(MIN_SUSPENSION_BATCH_COUNT, MAX_SUSPENSION_BATCH_COUNT);
+            *end_index = next_index + *batch_count;
+        }
+    }
+
+    /// The index of the first batch from `batch_index` on that `node_id` may relay.
+    fn get_end_index(&self, node_id: NodeId, batch_index: u64) -> u64 {
+        self.0.get(&node_id).map_or(0, |suspension| suspension.end_index).max(batch_index)
+    }
 }
 
 impl RelayGroup {
-    pub fn iter_node_ids(&self) -> impl Iterator<Item = NodeId> {
-        self.candidates.iter().map(|candidate| candidate.node_id)
-    }
-
-    /// Takes turns among the first few candidates of the best rank that are neither unreliable nor slow.
-    /// It uses at most half of the group, because the demoted ones are last.
+    /// Takes turns among the preferred relays. Each that is suspended or not usable is replaced by the
+    /// next node of the group, so that the load of the others stays the same.
     pub fn choose_relay(
-        &mut self,
-        batch_bytes: usize,
-        is_connected: impl Fn(NodeId) -> bool,
+        &self,
+        origin: NodeId,
+        (batch_index, batch_bytes): (u64, usize),
+        suspensions: &Suspensions,
+        is_usable: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        let mut usable: Vec<_> =
-            self.candidates.iter().filter(|candidate| is_connected(candidate.node_id)).collect();
-        // The leader relays nothing, so its score is no reference.
-        let followers = usable.iter().filter(|candidate| !candidate.is_leader);
-        let lowest_score = followers.map(|it| it.loss_score).fold(f32::INFINITY, f32::min);
-        let connected_count = usable.len();
-        usable.retain(|candidate| candidate.loss_score < lowest_score + LOSS_SCORE_MARGIN);
-        let unreliable_count = connected_count - usable.len();
-
-        let best_rank = usable.iter().map(|candidate| candidate.get_rank()).min()?;
-        usable.retain(|candidate| candidate.get_rank() == best_rank);
-
-        let mut latencies_us: Vec<_> =
-            usable.iter().map(|candidate| candidate.vote_latency_us.get_value()).collect();
-        let (_, median_us, _) = latencies_us.select_nth_unstable(usable.len() / 2);
-        let limit_us = *median_us * SLOW_LATENCY_PERCENT / 100 + SLOW_LATENCY_MARGIN_US;
-        usable.retain(|candidate| candidate.vote_latency_us.get_value() <= limit_us);
-
-        let max_relay_count = (usable.len() + unreliable_count).div_ceil(2).min(usable.len());
-        let relay_count = (1 + batch_bytes / BATCH_BYTES_PER_RELAY).min(max_relay_count);
-        self.batch_count += 1;
-        let relay = usable[self.batch_count % relay_count].node_id;
-        for Candidate { node_id, loss_score, .. } in &mut self.candidates {
-            *loss_score *= if *node_id == relay { USED_RELAY_DECAY } else { UNUSED_RELAY_DECAY };
-        }
-        Some(relay)
-    }
-
-    /// The whole group has fetched a batch that `relay` had to forward.
-    pub fn record_lost_batch(&mut self, relay: NodeId) {
-        if let Some(candidate) = self.candidates.iter_mut().find(|it| it.node_id == relay) {
-            candidate.loss_score += 1.0;
-        }
-    }
-
-    /// Makes `relay` the last choice. It returns only after other relays have failed too.
-    pub fn demote_relay(&mut self, relay: NodeId) {
-        self.candidates.sort_by_key(|candidate| candidate.node_id == relay);
+        let mut usable: Vec<_> = (self.node_ids.iter())
+            .filter(|node_id| **node_id != origin && is_usable(**node_id))
+            .map(|node_id| (suspensions.get_end_index(*node_id, batch_index), *node_id))
+            .collect();
+        let (lowest_end_index, _) = *usable.iter().min()?;
+        usable.retain(|(end_index, _)| *end_index == lowest_end_index);
+        usable.truncate(self.preferred_count.max(1));
+        let relay_count = (1 + batch_bytes / BATCH_BYTES_PER_RELAY).min(usable.len());
+        let turn_index = usize::from(origin.0) + (batch_index % relay_count as u64) as usize;
+        Some(usable[turn_index % usable.len()].1)
     }
 }

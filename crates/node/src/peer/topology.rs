@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use nuvale_consensus::{Envelope, Recipients};
-use nuvale_flow::peer::{Channel, Route, Routes};
+use nuvale_flow::peer::{Channel, Roles, Route, Routes, Urgency};
 use nuvale_types::encoding::encode;
-use nuvale_types::{Batch, Certificate, Committee, NodeId, NodeIdentity, PublicKey};
+use nuvale_types::{Batch, Committee, NodeId, NodeIdentity, PublicKey};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -22,7 +22,8 @@ use super::socket::PeerSocket;
 struct Topology {
     links: BTreeMap<NodeId, Arc<Link>>,
     routes: Mutex<Routes>,
-    committee: Option<Arc<Committee>>,
+    /// Outlasts `routes`, which each epoch replaces.
+    roles: Mutex<Option<Arc<Roles>>>,
 }
 
 /// Sending never blocks, and may lose the frame.
@@ -68,8 +69,7 @@ impl Peers {
         let create_tag =
             |node_id| Some((node_id, links[&node_id].tag_keys.lock().as_mut()?.create_tag(digest)));
         for Route { node_id, forward_to } in routes {
-            let tags: Vec<_> =
-                forward_to.into_iter().filter(is_live).filter_map(create_tag).collect();
+            let tags: Vec<_> = forward_to.into_iter().filter_map(create_tag).collect();
             let frame = match tags.is_empty() {
                 true => Frame::Batch(encoded.clone()),
                 false => Frame::BatchToRelay(tags, encoded.clone()),
@@ -86,19 +86,14 @@ impl Peers {
         sockets: &mut Vec<Arc<PeerSocket>>,
     ) {
         let (topology, delay) = (self.topology.read(), *self.relay_delay.lock());
-        let routes = topology.routes.lock();
-        let (neighbors, urgency) =
-            (Vec::from_iter(routes.iter_neighbors()), routes.get_forward_urgency());
-        // The consensus thread takes this lock too.
-        drop(routes);
-        let find_tag = |neighbor| tags.iter().find(|(node_id, _)| *node_id == neighbor);
-        for (node_id, tag) in neighbors.into_iter().filter_map(find_tag) {
-            let (link, frame) =
-                (topology.links[node_id].clone(), Frame::RelayedBatch(*tag, encoded.clone()));
+        let max_count = topology.routes.lock().get_max_forward_count();
+        for (node_id, tag) in tags.iter().take(max_count) {
+            let Some(link) = topology.links.get(node_id).cloned() else { continue };
+            let frame = Frame::RelayedBatch(*tag, encoded.clone());
             if delay.is_zero()
                 && let Some(socket) = link.find_socket(Channel::Payload)
             {
-                socket.queue_frame(frame, urgency);
+                socket.queue_frame(frame, Urgency::Immediate);
                 if !sockets.iter().any(|known| Arc::ptr_eq(known, &socket)) {
                     sockets.push(socket);
                 }
@@ -118,21 +113,10 @@ impl Peers {
         keys.as_mut()?.accept_tag(tag, batch.digest()).then_some(origin)
     }
 
-    /// See [`Routes::record_commit`].
-    pub fn record_commit(&self, certificate: &Certificate, commit_latency: Duration) {
-        let Topology { routes, committee: Some(committee), .. } = &*self.topology.read() else {
-            return;
-        };
-        let leader_id = committee.get_leader(certificate.header.view);
-        routes.lock().record_commit(
-            leader_id,
-            |node_id| certificate.has_vote_of(node_id),
-            commit_latency,
-        );
-    }
-
-    pub(super) fn record_vote_latency(&self, peer: NodeId, latency_us: u32) {
-        self.topology.read().routes.lock().record_vote_latency(peer, latency_us);
+    pub fn set_roles(&self, roles: Arc<Roles>) {
+        let topology = self.topology.read();
+        topology.routes.lock().set_roles(&roles);
+        *topology.roles.lock() = Some(roles);
     }
 
     /// See `StateMachine::get_relay_delay`.
@@ -197,7 +181,8 @@ impl Peers {
         let node_ids: Vec<_> = (committee.configuration().iter_all_nodes().map(|node| node.id))
             .filter(|node_id| *node_id == own_id || topology.links.contains_key(node_id))
             .collect();
-        topology.routes = Routes::new(&node_ids, own_id, relay_batches).into();
-        topology.committee = Some(committee.clone());
+        let mut routes = Routes::new(&node_ids, own_id, relay_batches);
+        topology.roles.get_mut().iter().for_each(|roles| routes.set_roles(roles));
+        topology.routes = routes.into();
     }
 }

@@ -199,6 +199,7 @@ impl Host {
                 environment.send_packet(recipients, Packet::Batch(batch));
             }
             Output::DiscardBatch(batch) => self.start_job(Job::Discard(batch), environment)?,
+            Output::SetRoles(roles) => self.start_job(Job::SetRoles(roles), environment)?,
             Output::Append(record) => {
                 if let LogRecord::Block(full_block) = &record {
                     environment.checker.record_header(&full_block.block.header);

@@ -7,6 +7,7 @@ use nuvale_consensus::{
 };
 use nuvale_enclave::{Request, Response};
 use nuvale_execution::Commit;
+use nuvale_flow::peer::Roles;
 use nuvale_types::{Batch, NodeId};
 
 use super::enclave::WriteIndex;
@@ -29,6 +30,7 @@ pub(crate) enum Job {
     /// Makes the commit readable, and passes it to the append stage.
     Commit(Commit),
     Discard(Arc<Batch>),
+    SetRoles(Arc<Roles>),
     ServePage(NodeId, Envelope),
 }
 
@@ -39,7 +41,9 @@ impl Host {
         environment: &mut Environment,
     ) -> Result<(), Violation> {
         match job {
-            Job::Commit(_) | Job::Discard(_) | Job::ServePage(..) if !environment.is_timed() => {
+            Job::Commit(_) | Job::Discard(_) | Job::SetRoles(_) | Job::ServePage(..)
+                if !environment.is_timed() =>
+            {
                 self.finish_job(job, environment)?;
             }
             _ => environment.push_effect(Effect::StartJob(job)),
@@ -81,6 +85,7 @@ impl Host {
                 let clock = self.read_clock(environment);
                 self.get_process().append.handle_discard(&batch, clock);
             }
+            Job::SetRoles(roles) => self.get_process().append.set_roles(&roles),
             Job::ServePage(recipient, envelope) => {
                 environment.send_packet(Recipients::One(recipient), Packet::Message(envelope));
             }

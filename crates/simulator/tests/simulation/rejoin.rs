@@ -182,8 +182,12 @@ fn a_restored_node_does_not_report_although_its_old_votes_are_replayed() -> Resu
 fn a_wiped_node_serves_an_entry_whose_certificate_it_alone_had() -> Result<(), Violation> {
     let scenario = Scenario { vote_routing: VoteRouting::Leader, ..Scenario::new(7, 0) };
     let (mut simulation, [leader, follower, ..]) = start_cluster(scenario)?;
-    simulation.set_packet_filter(|_, _, packet| {
-        !matches!(packet.find_message(), Some(Message::Certificate(_) | Message::Heartbeat { .. }))
+    let view = simulation.get_status(leader).view;
+    simulation.set_packet_filter(move |_, recipient, packet| match packet.find_message() {
+        Some(Message::Certificate(_) | Message::Heartbeat { .. }) => false,
+        // An ingress node would form the certificate too.
+        Some(Message::Votes(votes)) => recipient == leader || votes[0].block.view > view,
+        _ => true,
     });
     measure_append(&mut simulation, leader)?;
     simulation.wipe_host(leader, StatePart::Both);

@@ -10,85 +10,87 @@ fn build_routes(node_count: u16, own_id: NodeId) -> Routes {
     Routes::new(&Vec::from_iter((0..node_count).map(NodeId)), own_id, None)
 }
 
+/// The nodes with a role and the slow ones would all be in one of four groups by their IDs.
+fn build_roles() -> Roles {
+    let (ingress_ids, slow_ids) = ([0, 4, 8, 12].map(NodeId).into(), [16, 20].map(NodeId).into());
+    Roles { leader_id: NodeId(1), collector_id: NodeId(2), ingress_ids, slow_ids }
+}
+
 /// The relays of 50 batches.
 fn collect_relays(routes: &mut Routes, batch_bytes: usize) -> BTreeSet<NodeId> {
     let sent = (0..50).flat_map(|_| routes.route_batch(Digest::ZERO, batch_bytes, |_| true));
-    sent.map(|route| route.node_id).collect()
+    sent.filter(|route| !route.forward_to.is_empty()).map(|route| route.node_id).collect()
 }
 
 #[test]
-fn every_node_receives_a_batch_once_through_a_connected_relay_of_its_group() {
-    for node_count in [4, 20, 31, 100, 101] {
-        for origin in (0..node_count).map(NodeId) {
+fn every_connected_node_receives_a_batch_once_and_the_leader_directly() {
+    let (roles, is_connected) = (build_roles(), |node_id: NodeId| node_id.0 % 5 != 4);
+    for node_count in [20, 31, 100, 101] {
+        let connected = || (0..node_count).map(NodeId).filter(|node_id| is_connected(*node_id));
+        for origin in connected() {
             let (mut routes, mut reached) = (build_routes(node_count, origin), vec![origin]);
-            for route in routes.route_batch(Digest::ZERO, SMALL_BATCH_BYTES, |id| id.0 % 5 != 0) {
-                let relay_routes = build_routes(node_count, route.node_id);
-                for recipient in &route.forward_to {
-                    assert!(route.node_id.0 % 5 != 0);
-                    assert!(relay_routes.iter_neighbors().any(|neighbor| neighbor == *recipient));
-                }
+            routes.set_roles(&roles);
+            for route in routes.route_batch(Digest::ZERO, SMALL_BATCH_BYTES, is_connected) {
+                assert!(route.forward_to.len() <= routes.get_max_forward_count());
+                assert!(!route.forward_to.contains(&roles.leader_id));
                 reached.extend(route.forward_to.into_iter().chain([route.node_id]));
             }
             reached.sort();
-            assert!(reached.into_iter().eq((0..node_count).map(NodeId)));
+            assert!(reached.into_iter().eq(connected()));
         }
     }
 }
 
 #[test]
 fn a_node_of_a_small_cluster_forwards_nothing() {
-    assert_eq!(build_routes(7, ORIGIN).iter_neighbors().count(), 0);
+    assert_eq!(build_routes(7, ORIGIN).get_max_forward_count(), 0);
 }
 
 #[test]
 fn only_large_batches_spread_over_several_relays_per_group() {
     let count_relays = |bytes| collect_relays(&mut build_routes(100, ORIGIN), bytes).len();
-    assert_eq!([SMALL_BATCH_BYTES, LARGE_BATCH_BYTES].map(count_relays), [7, 50]);
+    assert_eq!([SMALL_BATCH_BYTES, LARGE_BATCH_BYTES].map(count_relays), [7, 99]);
 }
 
 #[test]
-fn the_leader_and_lagging_and_slow_nodes_relay_nothing_until_they_recover() {
-    let mut routes = build_routes(100, ORIGIN);
-    let usual = collect_relays(&mut routes, LARGE_BATCH_BYTES);
-    let [leader, lagging, slow] = [0, 1, 2].map(|index| *usual.iter().nth(index).unwrap());
-    let record_round = |routes: &mut Routes, leader, lagging, slow| {
-        routes.record_commit(leader, |node_id| node_id != lagging, Duration::ZERO);
-        for peer in (1..100).map(NodeId) {
-            routes.record_vote_latency(peer, if peer == slow { 10_000 } else { 5000 });
+fn slow_nodes_and_nodes_with_a_role_relay_nothing() {
+    let (mut routes, roles) = (build_routes(31, ORIGIN), build_roles());
+    routes.set_roles(&roles);
+    let is_preferred = |id: &NodeId| !roles.has_role(*id) && !roles.slow_ids.contains(id);
+    let expected = (0..31).map(NodeId).filter(is_preferred).collect();
+    assert_eq!(collect_relays(&mut routes, LARGE_BATCH_BYTES), expected);
+}
+
+/// The indexes of the batches that a node of `silent_ids` gets. Node 4 fetches every batch.
+fn list_lost_batches(routes: &mut Routes, silent_ids: &[NodeId], batch_count: u32) -> Vec<u32> {
+    let mut lost_indexes = Vec::new();
+    for index in 0..batch_count {
+        let digest = Digest::hash_parts(&[&index.to_le_bytes()]);
+        for route in routes.route_batch(digest, LARGE_BATCH_BYTES, |_| true) {
+            if silent_ids.contains(&route.node_id) {
+                lost_indexes.push(index);
+                route.forward_to.into_iter().for_each(|peer| routes.record_fetch(peer, digest));
+            }
         }
-    };
-    (0..8).for_each(|_| record_round(&mut routes, leader, lagging, slow));
-    let relays = collect_relays(&mut routes, LARGE_BATCH_BYTES);
-    assert_eq!([leader, lagging, slow].map(|node_id| relays.contains(&node_id)), [false; 3]);
-    (0..8).for_each(|_| record_round(&mut routes, ORIGIN, ORIGIN, ORIGIN));
-    assert_eq!(collect_relays(&mut routes, LARGE_BATCH_BYTES), usual);
+        routes.record_fetch(NodeId(4), digest);
+    }
+    lost_indexes
 }
 
 #[test]
 fn fetches_move_an_origin_off_every_silent_relay() {
-    let (mut routes, mut lost_count) = (build_routes(100, ORIGIN), 0);
-    for digest in (0..200).map(|index| Digest([index; 32])) {
-        let sent = routes.route_batch(digest, LARGE_BATCH_BYTES, |_| true);
-        for route in sent.into_iter().filter(|route| route.node_id.0 % 3 == 1) {
-            lost_count += 1;
-            route.forward_to.into_iter().for_each(|peer| routes.record_fetch(peer, digest));
-        }
-    }
-    assert!((1..=33).contains(&lost_count), "lost_count is {lost_count}");
+    let silent_ids = Vec::from_iter((1..100).step_by(3).map(NodeId));
+    assert_eq!(list_lost_batches(&mut build_routes(100, ORIGIN), &silent_ids, 200).len(), 33);
 }
 
 #[test]
 fn a_busy_origin_leaves_silent_relays_that_are_most_of_their_group() {
-    let (silent_ids, slow_id) = ([8, 12, 16, 24, 28].map(NodeId), NodeId(4));
-    let (mut routes, mut lost_count) = (build_routes(31, NodeId(1)), 0);
-    for digest in (0..200).map(|index| Digest([index; 32])) {
-        for route in routes.route_batch(digest, LARGE_BATCH_BYTES, |_| true) {
-            if silent_ids.contains(&route.node_id) {
-                lost_count += 1;
-                route.forward_to.into_iter().for_each(|peer| routes.record_fetch(peer, digest));
-            }
-        }
-        routes.record_fetch(slow_id, digest);
-    }
-    assert!((1..=2 * silent_ids.len()).contains(&lost_count), "lost_count is {lost_count}");
+    let silent_ids = [8, 12, 16, 24, 28].map(NodeId);
+    assert_eq!(list_lost_batches(&mut build_routes(31, NodeId(1)), &silent_ids, 200).len(), 5);
+}
+
+#[test]
+fn a_silent_relay_is_tried_again_at_growing_intervals() {
+    let lost_indexes = list_lost_batches(&mut build_routes(31, ORIGIN), &[NodeId(9)], 10_000);
+    assert!(matches!(lost_indexes[..], [0..8, 512..530, 4608..4640]), "{lost_indexes:?}");
 }

@@ -141,11 +141,11 @@ impl Driver {
 
     async fn start_job(self: &Rc<Self>, job: Job) {
         if let Job::Commit(commit) = &job {
-            let commit_latency = self.resources.get_status().commit_latency;
-            self.peers.record_commit(&commit.certificate, commit_latency);
             self.resources.cluster.record_commit(commit);
+        } else if let Job::SetRoles(roles) = &job {
+            self.peers.set_roles(roles);
         }
-        if matches!(job, Job::Commit(_) | Job::Discard(_)) {
+        if matches!(job, Job::Commit(_) | Job::Discard(_) | Job::SetRoles(_)) {
             let permit = self.commit_permits.clone().acquire_owned().await;
             self.outcomes.push_item((job, permit.ok()));
         } else {
@@ -172,7 +172,9 @@ impl Driver {
                 _read_permit = permit;
                 (&resources.blocking, get_encoded_length(envelope))
             }
-            Job::Commit(_) | Job::Discard(_) => unreachable!("the committer runs these"),
+            Job::Commit(_) | Job::Discard(_) | Job::SetRoles(_) => {
+                unreachable!("the committer runs these")
+            }
         };
         let mut thread = threads.acquire_thread().await;
         if disk_bytes > 0 {

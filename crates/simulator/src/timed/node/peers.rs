@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use nuvale_consensus::{Envelope, Message, Recipients};
 use nuvale_flow::limits::MAX_READS_PER_PEER;
-use nuvale_flow::peer::{Channel, Outbox, OutboxFull, Route, Routes, Urgency};
-use nuvale_types::{Batch, Certificate, NodeId};
+use nuvale_flow::peer::{Channel, Outbox, OutboxFull, Roles, Route, Routes, Urgency};
+use nuvale_types::{Batch, NodeId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::resources::Resources;
@@ -98,10 +98,7 @@ impl Peers {
                 let may_relay = |node_id| self.is_connected(&node_id) && self.is_live(&node_id);
                 let mut routes =
                     routes.route_batch(batch.digest(), batch.encoded().len(), may_relay);
-                routes.retain_mut(|route| {
-                    route.forward_to.retain(|node_id| self.is_live(node_id));
-                    self.is_live(&route.node_id)
-                });
+                routes.retain(|route| self.is_live(&route.node_id));
                 routes
             }
         };
@@ -111,34 +108,23 @@ impl Peers {
         }
     }
 
-    pub fn record_commit(&self, certificate: &Certificate, commit_latency: Duration) {
-        let leader_id = self.resources.cluster.committee.get_leader(certificate.header.view);
-        let has_voted = |node_id| certificate.has_vote_of(node_id);
-        self.routes.borrow_mut().record_commit(leader_id, has_voted, commit_latency);
+    pub fn set_roles(&self, roles: &Roles) {
+        self.routes.borrow_mut().set_roles(roles);
     }
 
-    /// Shows a frame of `sender` to the routes, and passes it on if it asks for that.
+    /// Pauses live traffic, or passes on a batch, if the frame of `sender` asks for that.
     pub fn handle_frame(self: &Rc<Self>, sender: NodeId, frame: &Frame) {
-        if let Frame::Message { envelope, .. } = frame {
-            match envelope.message {
-                Message::BatchReceived(received) => {
-                    self.routes.borrow_mut().record_vote_latency(sender, received.vote_latency_us);
-                }
-                Message::SlowWrite { delay_us } => {
-                    self.routes.borrow_mut().record_vote_latency(sender, delay_us);
-                }
-                Message::PauseLiveTraffic(is_paused) => {
-                    self.is_paused[usize::from(sender.0)].set(is_paused)
-                }
-                _ => {}
-            }
+        if let Frame::Message { envelope, .. } = frame
+            && let Message::PauseLiveTraffic(is_paused) = envelope.message
+        {
+            self.is_paused[usize::from(sender.0)].set(is_paused);
         }
         let Frame::Batch { hop: Hop::First { forward_to }, batch } = frame else { return };
-        let urgency = self.routes.borrow().get_forward_urgency();
         for &node_id in forward_to {
             let frame = Frame::Batch { hop: Hop::Second { origin: sender }, batch: batch.clone() };
             let peers = self.clone();
-            let send = move || peers.push_frame(node_id, Channel::Payload, frame, urgency);
+            let send =
+                move || peers.push_frame(node_id, Channel::Payload, frame, Urgency::Immediate);
             match self.relay_delay.get() {
                 Duration::ZERO => send(),
                 Duration::MAX => {}

@@ -1,0 +1,30 @@
+//! The jobs that single nodes do for a large cluster.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use nuvale_types::NodeId;
+
+/// Only routing depends on it, so nodes that disagree lose time and nothing else.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Roles {
+    pub leader_id: NodeId,
+    /// Receives the echoes, and sends their certificate to all nodes. The leader, until it names another.
+    pub collector_id: NodeId,
+    /// The nodes that writers should use. They receive all votes. Empty in a small cluster.
+    pub ingress_ids: Vec<NodeId>,
+    /// The nodes that should relay no batches, besides those with a role.
+    pub slow_ids: Vec<NodeId>,
+}
+
+impl Roles {
+    pub fn from_leader(leader_id: NodeId) -> Self {
+        Self { leader_id, collector_id: leader_id, ingress_ids: Vec::new(), slow_ids: Vec::new() }
+    }
+
+    pub fn is_ingress(&self, node_id: NodeId) -> bool {
+        self.ingress_ids.contains(&node_id)
+    }
+
+    pub fn has_role(&self, node_id: NodeId) -> bool {
+        [self.leader_id, self.collector_id].contains(&node_id) || self.is_ingress(node_id)
+    }
+}
