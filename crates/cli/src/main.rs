@@ -51,12 +51,23 @@ Exit codes:
 
 fn main() {
     let CommandLine { command, log_format } = CommandLine::parse();
+    disable_huge_pages_unless_useful(&command);
     nuvale_testkit::local_cluster::exit_with_supervisor();
     let flush = stderr::FlushGuard;
     logging::install_subscriber(log_format);
     let exit_code = exit::report_outcome(command.run());
     drop(flush);
     exit::exit_without_handlers(exit_code)
+}
+
+/// Huge pages save a busy process its page faults and most TLB misses, and cost it about 120 MiB: see
+/// `journal/append-budget.md`. A short command would only wait for them. Children inherit the setting.
+fn disable_huge_pages_unless_useful(command: &commands::Command) {
+    use commands::Command::{Audit, Bench, Demo, Dev, Gateway, Node};
+    if !matches!(command, Audit(_) | Bench(_) | Demo(_) | Dev(_) | Gateway(_) | Node(_)) {
+        #[cfg(target_os = "linux")]
+        rustix::thread::disable_transparent_huge_pages(true).ok();
+    }
 }
 
 #[cfg(test)]

@@ -54,7 +54,7 @@ impl AlignedBuffer {
         #[cfg(target_os = "linux")]
         {
             use rustix::mm::{Advice, madvise};
-            // The allocator disables them for the whole process, although it need only not ask for them.
+            // A short command has disabled them for its whole process.
             rustix::thread::disable_transparent_huge_pages(false).ok();
             // SAFETY: the range lies within the allocation, and this advice changes none of its bytes.
             #[expect(unsafe_code)]
