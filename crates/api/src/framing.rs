@@ -6,7 +6,8 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use bytes::{BufMut, BytesMut};
-use prost::Message;
+use prost::encoding::{WireType, encode_key, encode_varint, key_len};
+use prost::{Message, length_delimiter_len};
 use rustix::net::sockopt;
 use tokio::net::TcpStream;
 use tokio_util::codec::{Decoder, Encoder, LengthDelimitedCodec};
@@ -23,6 +24,9 @@ pub const GRPC_PROTOCOL: &[u8] = b"h2";
 pub const MAX_PIPELINED_READS: usize = 1024;
 /// The longest request on such a connection.
 pub const MAX_FRAMED_QUERY_BYTES: usize = 1024;
+
+/// Of `AppendRequest::submissions`.
+pub const SUBMISSIONS_FIELD_TAG: u32 = 2;
 
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
 
@@ -68,6 +72,32 @@ pub fn encode_frame(message: &impl Message, buffer: &mut BytesMut) -> io::Result
     Ok(message.encode(buffer)?)
 }
 
+/// What precedes the submission in the frame of an `AppendRequest` with nothing else. A sender need not
+/// copy the submission.
+pub struct SubmissionPrefix {
+    bytes: [u8; Self::MAX_BYTES],
+    length: usize,
+}
+
+impl SubmissionPrefix {
+    /// The frame's length, the field's key and its length.
+    const MAX_BYTES: usize = size_of::<u32>() + 1 + 5;
+
+    pub fn new(submission_bytes: usize) -> Self {
+        let field_bytes = key_len(SUBMISSIONS_FIELD_TAG) + length_delimiter_len(submission_bytes);
+        let mut bytes = [0; Self::MAX_BYTES];
+        let mut buffer = &mut bytes[..];
+        buffer.put_u32((field_bytes + submission_bytes).try_into().expect("a submission is short"));
+        encode_key(SUBMISSIONS_FIELD_TAG, WireType::LengthDelimited, &mut buffer);
+        encode_varint(submission_bytes as u64, &mut buffer);
+        Self { bytes, length: size_of::<u32>() + field_bytes }
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..self.length]
+    }
+}
+
 impl From<Result<AppendResponse, Status>> for FramedAppendResponse {
     fn from(result: Result<AppendResponse, Status>) -> Self {
         match result {
@@ -104,6 +134,17 @@ impl FramedReadResponse {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_submission_after_its_prefix_is_the_frame_of_its_request() {
+        for length in [1, 127, 128, 16_383, 16_384, 2 << 20] {
+            let (submission, mut expected) = (vec![7; length], BytesMut::new());
+            let submissions = vec![submission.clone().into()];
+            let request = crate::proto::AppendRequest { start: None, submissions };
+            encode_frame(&request, &mut expected).unwrap();
+            assert_eq!([SubmissionPrefix::new(length).as_bytes(), &submission].concat(), expected);
+        }
+    }
 
     #[test]
     fn a_status_survives_framing_and_a_long_frame_is_refused() {

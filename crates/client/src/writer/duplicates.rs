@@ -88,7 +88,7 @@ impl DuplicateCall {
             self.unsent.pop_front_if(|_| self.unanswered_count < MAX_BACKGROUND_REQUESTS)
         {
             self.unanswered_count += 1;
-            transport.send_submission(encoded)?;
+            transport.send_submission(&encoded)?;
         }
         Ok(())
     }

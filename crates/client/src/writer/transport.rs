@@ -1,10 +1,10 @@
 //! Carries the messages of one `Append` call: on a connection of its own, or as a gRPC stream.
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use nuvale_api::MAX_MESSAGE_BYTES;
 use nuvale_api::event_loop::{Readiness, Registry, Token};
-use nuvale_api::framing::{MessageCodec, encode_frame};
+use nuvale_api::framing::{MessageCodec, SubmissionPrefix};
 use nuvale_api::proto::{AppendRequest, AppendResponse, FramedAppendResponse};
 use nuvale_api::tls::{FrameBuffer, MAX_READ_BYTES, TlsSocket};
 use prost::Message;
@@ -109,16 +109,17 @@ impl Transport {
         matches!(self, Self::Framed { frames, .. } if frames.is_readable())
     }
 
-    pub fn send_submission(&mut self, encoded: Bytes) -> Result<(), NodeError> {
-        let request = AppendRequest { start: None, submissions: vec![encoded] };
+    pub fn send_submission(&mut self, encoded: &Bytes) -> Result<(), NodeError> {
         match self {
             Self::Framed { socket, .. } => {
-                let mut frame = BytesMut::new();
-                encode_frame(&request, &mut frame).map_err(convert_error)?;
-                socket.queue_bytes([&frame]).map_err(convert_error)?;
+                let prefix = SubmissionPrefix::new(encoded.len());
+                socket.queue_bytes([prefix.as_bytes(), encoded]).map_err(convert_error)?;
                 socket.flush_bytes().map_err(convert_error)
             }
-            Self::Grpc { requests, .. } => requests.send(request).map_err(convert_error),
+            Self::Grpc { requests, .. } => {
+                let request = AppendRequest { start: None, submissions: vec![encoded.clone()] };
+                requests.send(request).map_err(convert_error)
+            }
         }
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use nuvale_api::framing::SUBMISSIONS_FIELD_TAG;
 use nuvale_api::proto::AppendRequest;
 use nuvale_types::encoding::decode_prefix;
 use nuvale_types::limits::MAX_SUBMISSION_ENTRIES;
@@ -19,7 +20,6 @@ pub const MAX_REQUEST_BYTES: usize = 5 << 20;
 const MAX_SUBMISSIONS_PER_REQUEST: usize = 16_384;
 /// The memory of a decoded and queued submission, or of its refusal, besides its leaf hashes.
 const SUBMISSION_OVERHEAD_BYTES: usize = 512;
-const SUBMISSIONS_FIELD_TAG: u32 = 2;
 /// How long a client may take to send the rest of a request, or to read a response. Until then, one
 /// frozen process holds memory that the other processes with its key cannot use.
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
