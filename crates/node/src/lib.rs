@@ -17,6 +17,7 @@
 //! each thread and task the handles that it uses, and no two modules import each other.
 
 mod api;
+mod batch_demand;
 mod budget;
 mod clock;
 mod committer;
