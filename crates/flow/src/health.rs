@@ -9,7 +9,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::Timestamp;
 use crate::proximity::Proximity;
-use crate::writer::{HedgeDelay, NodeLatencies};
+use crate::writer::{HedgeDelay, NodeLatencies, ReceiptTiming};
 
 /// How long after a fault no writer tries to return to the node.
 const RETURN_DELAY: Duration = Duration::from_secs(2);
@@ -76,21 +76,15 @@ impl ClusterHealth {
         self.lock_nodes().try_take_retry(node_id, now)
     }
 
-    /// Returns whether the writer should leave the node, which has suggested `group_interval`.
-    pub(crate) fn record_receipt(
-        &self,
-        node_id: NodeId,
-        latency: Duration,
-        group_interval: Duration,
-        now: Timestamp,
-    ) -> bool {
+    /// Returns whether the writer should leave the node.
+    pub(crate) fn record_receipt(&self, receipt: ReceiptTiming, now: Timestamp) -> bool {
+        let ReceiptTiming { node_id, latency, .. } = receipt;
         let (max_faulty, mut health) = (self.0.0.read().quorums().max_faulty, self.lock_nodes());
         if health.latencies.record_receipt(node_id, latency, max_faulty, now) {
             health.hedge_delay.revoke_level(node_id);
             return true;
         }
-        // The wait that the node asks for counts, or a faulty one could delay its writers unnoticed.
-        health.hedge_delay.record_receipt(node_id, latency + group_interval, max_faulty, now)
+        health.hedge_delay.record_receipt(receipt, max_faulty, now)
             && health.try_take_retry(node_id, now)
     }
 

@@ -26,7 +26,7 @@ pub use self::entry::{
     Backlog, EntryError, ProvedEntry, QueueLimit, QueuedEntry, SaltSource, StreamQuery,
     get_queue_cost,
 };
-pub(crate) use self::hedge_delay::HedgeDelay;
+pub(crate) use self::hedge_delay::{HedgeDelay, ReceiptTiming};
 pub(crate) use self::latencies::NodeLatencies;
 use self::machine::Machine;
 use self::overload::OverloadDetector;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use nuvale_types::NodeId;
 
-use super::{Transmission, Writer, WriterAction};
+use super::{ReceiptTiming, Transmission, Writer, WriterAction};
 use crate::health::Fault;
 use crate::timeouts::{MIN_PROBE_TIMEOUT, RETURN_BACKOFF, draw_probe_timeout};
 use crate::{CallId, ClusterHealth, Failure, Timestamp};
@@ -28,6 +28,8 @@ const HEDGE_DEBT_BYTES: Range<usize> = 64 << 10..320 << 10;
 const TIME_PER_DEBT_BYTE: Duration = Duration::from_micros(8);
 /// A single one may be the standby's luck when an outage ends.
 const WINS_PER_MOVE: u32 = 2;
+/// A move resends what is in flight. More than this can also be the cause of a late receipt.
+const MAX_CHEAP_MOVE_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Copy)]
 pub(super) struct Call {
@@ -330,12 +332,13 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.routing.hedge_debt_bytes = self.routing.hedge_debt_bytes.saturating_sub(repaid_bytes);
         let backlog_time = TIME_PER_IN_FLIGHT_BYTE * transmission.in_flight_bytes as u32;
         let latency = now.saturating_sub(transmission.sent_at + backlog_time);
-        let (sequence, interval) =
+        let (sequence, group_interval) =
             (transmission.submission.first_sequence(), self.machine.pacing.suggested_interval);
         let is_unneeded = |it: Standby| !it.is_planned_move && it.hedged_sequence != Some(sequence);
-        if !self.rotation.is_pinned()
-            && self.get_health().record_receipt(self.node_id, latency, interval, now)
-        {
+        let is_move_cheap = self.machine.get_sent_bytes() <= MAX_CHEAP_MOVE_BYTES;
+        let receipt =
+            ReceiptTiming { node_id: self.node_id, latency, group_interval, is_move_cheap };
+        if !self.rotation.is_pinned() && self.get_health().record_receipt(receipt, now) {
             self.leave_slow_node(now);
         } else if self.routing.standby.is_some_and(is_unneeded) {
             self.close_standby();
