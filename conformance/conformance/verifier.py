@@ -169,6 +169,7 @@ class Verifier:
         if epoch.configuration["format_version"] == 1:
             is_linked &= known_number == number and change.get("certifiers") is None
         else:
+            require(change.get("certifiers") is not None, "the change lacks certifiers")
             is_linked &= change["certifiers"]["first_epoch"] <= known_number
             is_linked &= change["certifiers"]["digest"] == hash_certifiers(epoch.configuration)
         require(is_linked, f"the change does not follow epoch {known_number}")

@@ -1,6 +1,7 @@
 //! The trust anchor, and offline verification.
 
 use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use nuvale_client::{
@@ -23,6 +24,8 @@ use crate::receipt::Receipt;
 pub struct Cluster {
     pub inner: ProcessLocal<nuvale_client::Cluster>,
     ledger_id: String,
+    /// Includes the epochs of documents, which omit members and so cannot serve a client. Locked only with the GIL.
+    proved_epochs: Mutex<Option<Arc<EpochChain>>>,
 }
 
 #[pymethods]
@@ -30,7 +33,11 @@ impl Cluster {
     #[new]
     fn new(cluster_file: PathBuf) -> PyResult<Self> {
         let inner = nuvale_client::Cluster::open(cluster_file).map_err(convert_file_error)?;
-        Ok(Self { ledger_id: inner.ledger_id().to_string(), inner: ProcessLocal::new(inner)? })
+        Ok(Self {
+            ledger_id: inner.ledger_id().to_string(),
+            inner: ProcessLocal::new(inner)?,
+            proved_epochs: Mutex::default(),
+        })
     }
 
     /// The digest of the genesis configuration, in hexadecimal.
@@ -41,17 +48,18 @@ impl Cluster {
 
     /// Verifies one receipt offline and returns its content. Raises `VerificationError`.
     fn verify_receipt(&self, py: Python, line: Text) -> PyResult<Receipt> {
-        let receipt =
+        let (receipt, epochs) =
             self.verify_with_epochs(py, |epochs| verify_receipt(epochs, line.as_ref()))?;
         let receipt = receipt.map_err(|error| VerificationError::new_err(format!("{error:#}")))?;
-        Ok(Receipt::from_verified(receipt, self.inner.get()?.get_epochs()))
+        Ok(Receipt::from_verified(receipt, epochs))
     }
 
     /// Verifies one cutoff proof offline and returns its content. Raises `VerificationError`.
     fn verify_cutoff(&self, py: Python, line: Text) -> PyResult<Cutoff> {
-        let proof = self.verify_with_epochs(py, |epochs| verify_cutoff(epochs, line.as_ref()))?;
+        let (proof, epochs) =
+            self.verify_with_epochs(py, |epochs| verify_cutoff(epochs, line.as_ref()))?;
         let proof = proof.map_err(|error| VerificationError::new_err(format!("{error:#}")))?;
-        Ok(Cutoff { proof, epochs: self.inner.get()?.get_epochs() })
+        Ok(Cutoff { proof, epochs })
     }
 
     /// Verifies lines of receipts, evidence and proofs offline, as `nuvale verify` does, and returns
@@ -75,7 +83,7 @@ impl Cluster {
                 verdicts.iter_mut().for_each(|verdict| _ = cutoffs.record_verdict(verdict, epochs));
                 verdicts
             };
-            record_verdicts(&mut tally, self.verify_with_epochs(py, verify_group)?)?;
+            record_verdicts(&mut tally, self.verify_with_epochs(py, verify_group)?.0)?;
             py.check_signals()?;
         }
         record_verdicts(&mut tally, verifier.finish_lists())?;
@@ -96,18 +104,25 @@ impl Cluster {
         &self,
         py: Python,
         verify: impl FnOnce(&mut EpochChain) -> T + Send,
-    ) -> PyResult<T> {
+    ) -> PyResult<(T, Arc<EpochChain>)> {
         let (cluster, pool) = (self.inner.get()?, self.inner.executor.get_thread_pool()?);
-        py.detach(|| {
+        let lock_proved = || self.proved_epochs.lock().expect("no holder of the lock panics");
+        let proved = lock_proved().clone();
+        let (result, epochs) = py.detach(|| {
             cluster.try_reload_epoch_file().map_err(convert_file_error)?;
             let mut epochs = EpochChain::clone(&cluster.get_epochs());
-            let known_count = epochs.proofs().len();
+            let known_epoch = epochs.current().epoch();
+            // What the nodes have proved since then takes precedence.
+            proved.and_then(|proved| epochs.merge(&proved).ok());
             let result = pool.install(|| verify(&mut epochs));
-            (epochs.proofs()[known_count..].iter())
-                .try_for_each(|proof| cluster.add_epoch_proof(proof.clone()))
+            (epochs.list_stored_proofs().into_iter())
+                .filter(|proof| proof.record.change.epoch > known_epoch)
+                .try_for_each(|proof| cluster.add_epoch_proof(proof))
                 .map_err(|error| VerificationError::new_err(error.to_string()))?;
-            Ok(result)
-        })
+            PyResult::Ok((result, Arc::new(epochs)))
+        })?;
+        *lock_proved() = Some(epochs.clone());
+        Ok((result, epochs))
     }
 }
 

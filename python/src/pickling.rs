@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use nuvale_types::encoding::{decode, encode};
+use nuvale_types::encoding::decode;
 use nuvale_types::{Configuration, Epoch, EpochChain, EpochProof, VerifyError};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -19,7 +19,10 @@ pub fn encode_epochs(py: Python, epochs: &Arc<EpochChain>) -> Py<PyBytes> {
     last.take_if(|(known, _)| !Arc::ptr_eq(known, epochs));
     let (_, encoded) = last.get_or_insert_with(|| {
         let genesis = epochs.get_committee(Epoch(0)).expect("the chain starts at genesis");
-        let encoded = encode(&(genesis.configuration(), epochs.proofs()));
+        let encoded =
+            (genesis.configuration(), epochs.list_document_proofs(epochs.current().epoch(), None));
+        // Only JSON can omit members.
+        let encoded = serde_json::to_vec(&encoded).expect("the epochs are valid JSON");
         (epochs.clone(), PyBytes::new(py, &encoded).unbind())
     });
     encoded.clone_ref(py)
@@ -32,7 +35,11 @@ fn decode_epochs(encoded: Bound<PyBytes>) -> Result<Arc<EpochChain>, VerifyError
     {
         return Ok(epochs.clone());
     }
-    let (genesis, proofs): (Configuration, Vec<Arc<EpochProof>>) = decode(encoded.as_bytes())?;
+    let (genesis, proofs): (Configuration, Vec<Arc<EpochProof>>) = match encoded.as_bytes() {
+        json @ [b'[', ..] => serde_json::from_slice(json).map_err(std::io::Error::from)?,
+        // Releases before 0.8.0 wrote this.
+        bytes => decode(bytes)?,
+    };
     let mut epochs = EpochChain::new(genesis)?;
     proofs.into_iter().try_for_each(|proof| epochs.extend(proof))?;
     Ok(last.insert((Arc::new(epochs), encoded.unbind())).0.clone())

@@ -45,7 +45,7 @@ struct LedgerRecord {
     /// Commits `checkpoint`, which tells a damaged file from a fork. Version 0.1.0 stored none.
     #[serde(skip_serializing_if = "Option::is_none")]
     certificate: Option<Arc<Certificate>>,
-    /// The number of `epoch_proofs`.
+    /// The epoch that `epoch_proofs` lead to.
     epoch: Epoch,
     /// Of a pending record, or of version 0.1.0. The next write moves them to the epoch file.
     epoch_proofs: Box<RawValue>,
@@ -55,8 +55,11 @@ impl LedgerRecord {
     fn verify(self, epochs: &mut EpochChain) -> anyhow::Result<TrustedCheckpoint> {
         let Self { checkpoint, certificate, epoch, epoch_proofs } = self;
         let proofs: Vec<Arc<EpochProof>> = parse_json(epoch_proofs.get())?;
-        let proof_count = proofs.len() as u64;
-        ensure!(proof_count == epoch.0, "it has {proof_count} epoch proofs, expected {epoch}");
+        let last_epoch = get_last_epoch(&proofs);
+        ensure!(
+            last_epoch == epoch,
+            "its epoch proofs lead to epoch {last_epoch}, expected {epoch}"
+        );
         proofs.into_iter().try_for_each(|proof| epochs.extend(proof))?;
         // Without its epoch file, the checkpoint is confirmed like one that has no certificate.
         let known_epoch = epochs.current().epoch();
@@ -65,11 +68,15 @@ impl LedgerRecord {
             return Ok(TrustedCheckpoint { checkpoint, certificate: None });
         };
         // A certificate beyond the end of its epoch is no damage: it exposes a disaster recovery.
-        let committee = epochs.get_committee(certificate.header.epoch)?;
+        let committee = &epochs.get_certifiers(certificate.header.epoch)?;
         let certificate = Arc::unwrap_or_clone(certificate).verify(committee)?;
         ensure!(certificate.checkpoint() == checkpoint, "its certificate has another checkpoint");
         Ok(certificate.into())
     }
+}
+
+fn get_last_epoch(proofs: &[Arc<EpochProof>]) -> Epoch {
+    proofs.last().map_or(Epoch(0), |proof| proof.record.change.epoch)
 }
 
 #[derive(Clone)]
@@ -250,13 +257,16 @@ impl CheckpointFile {
         certificate: &Arc<Certificate>,
         epochs: &EpochChain,
     ) -> anyhow::Result<()> {
-        let proofs =
-            if certificate.header.epoch > self.stored_epoch { epochs.proofs() } else { &[] };
+        let proofs = if certificate.header.epoch > self.stored_epoch {
+            epochs.list_stored_proofs()
+        } else {
+            Vec::new()
+        };
         let record = LedgerRecord {
             checkpoint,
             certificate: Some(certificate.clone()),
-            epoch: Epoch(proofs.len() as u64),
-            epoch_proofs: to_raw_value(proofs)?,
+            epoch: get_last_epoch(&proofs),
+            epoch_proofs: to_raw_value(&proofs)?,
         };
         create_directory(&self.get_pending_directory())?;
         Ok(replace_json_file(&self.get_pending_file(checkpoint), &record)?)

@@ -13,6 +13,12 @@ pub fn print_self_contained(content: &impl Serialize, cluster: &Cluster) -> anyh
     print_bytes(&line)
 }
 
+pub fn print_self_contained_receipt(receipt: &Receipt, cluster: &Cluster) -> anyhow::Result<()> {
+    let mut line = Vec::new();
+    cluster.format_self_contained_receipt(&mut line, receipt)?;
+    print_bytes(&line)
+}
+
 /// Prints one receipt per item.
 pub fn print_receipts<T: Sync>(
     items: &[T],

@@ -153,9 +153,9 @@ impl Session {
     pub fn record_concurrent_checkpoint(&mut self) -> anyhow::Result<()> {
         let cluster = self.client.cluster();
         let mut epochs = EpochChain::clone(&cluster.get_epochs());
-        let known_count = epochs.proofs().len();
+        let known_epoch = epochs.current().epoch();
         let saved = self.checkpoint_file.load(&mut epochs).map_err(UnavailableError)?;
-        for proof in &epochs.proofs()[known_count..] {
+        for proof in epochs.get_proofs_after(known_epoch) {
             cluster.add_epoch_proof(proof.clone())?;
         }
         Ok(record_certificates(&self.client, &saved)?)

@@ -91,7 +91,7 @@ impl Client {
         min_history_copies: Option<usize>,
     ) -> Result<(), Error> {
         let ConfigurationChange { epoch, configuration, .. } = &record.change;
-        self.retry(Node::fetch_epochs).await?;
+        self.retry(|node| node.fetch_epochs_including(*epoch)).await?;
         let current = self.cluster().get_committee();
         let run_checks = self.check_configuration(&current, configuration, min_history_copies);
         // Another operator may commit the record during the checks.
@@ -140,7 +140,7 @@ impl Node {
         let submission = self.rpc.change_configuration(request).await;
         let deadline = Instant::now() + EPOCH_WAIT;
         while Instant::now() < deadline {
-            self.clone().fetch_epochs().await?;
+            self.clone().fetch_epochs_including(change.epoch).await?;
             // A refusal is expected if an earlier attempt has already committed the record.
             match self.client.cluster().get_epochs().get_committee(change.epoch) {
                 Ok(committee) if *committee.configuration() == change.configuration => {

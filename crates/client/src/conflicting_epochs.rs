@@ -1,9 +1,10 @@
 //! Finds a node whose ledger contradicts the end of a known epoch. Every other request fails on such a
 //! node, because the known epochs refuse its certificates.
 
+use bytes::Bytes;
 use nuvale_api::proto;
 use nuvale_types::encoding::decode;
-use nuvale_types::{Certificate, Committee, Epoch, EpochChain, NodeId, VerifyError};
+use nuvale_types::{Certificate, Committee, Epoch, EpochChain, EpochProof, NodeId, VerifyError};
 
 use crate::client::Node;
 use crate::{Client, Error, NodeError};
@@ -26,8 +27,23 @@ impl Node {
             EpochChain::from_committee(Committee::clone(known.get_committee(Epoch(0))?));
         while served.current().epoch() < known.current().epoch() {
             let epoch = served.current().epoch();
-            let request = proto::GetEpochProofsRequest { known_epoch: epoch.0 };
-            for proof in self.rpc.get_epoch_proofs(request).await?.into_inner().proofs {
+            // Only known epochs can be compared, so this asks for the next one, or else for a proof that leads to it.
+            let next = known.find_next_proof(epoch).expect("a later epoch is known");
+            let known_epoch = next.certificate.header.epoch.0;
+            let mut proofs = Vec::new();
+            for (known_epoch, skips_epochs) in [(known_epoch, false), (epoch.0, true)] {
+                let request = proto::GetEpochProofsRequest { known_epoch, skips_epochs };
+                proofs = self.rpc.get_epoch_proofs(request).await?.into_inner().proofs;
+                let is_usable = |proof: &Bytes| {
+                    decode::<EpochProof>(proof)
+                        .is_ok_and(|it| it.record.change.get_first_certifying_epoch() <= epoch)
+                };
+                if proofs.first().is_some_and(is_usable) {
+                    proofs.truncate(if skips_epochs { 1 } else { usize::MAX });
+                    break;
+                }
+            }
+            for proof in proofs {
                 served.extend(decode(&proof)?)?;
                 let start = served.current().genesis_block();
                 let expected = known.get_committee(served.current().epoch());

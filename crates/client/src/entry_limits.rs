@@ -1,7 +1,7 @@
 //! `max_entry_bytes` limits new entries. A repeat of a committed entry may exceed a limit that was lowered since.
 
 use nuvale_flow::limits::CATCH_UP_WAIT;
-use nuvale_types::{Epoch, StreamKey};
+use nuvale_types::StreamKey;
 
 use crate::read::CertificateChoice;
 use crate::{Client, Cluster, Error};
@@ -33,8 +33,7 @@ impl Cluster {
         let mut max_repeat_bytes = max_entry_bytes;
         if repeat_count > 0 {
             let epochs = self.get_epochs();
-            let committees =
-                (0..=epochs.current().epoch().0).flat_map(|it| epochs.get_committee(Epoch(it)));
+            let committees = epochs.iter_committees();
             let limits = committees.map(|it| it.configuration().limits.max_entry_bytes as usize);
             max_repeat_bytes = limits.fold(max_entry_bytes, usize::max);
         }

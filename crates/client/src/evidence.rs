@@ -181,8 +181,8 @@ impl Node {
         let mut verifiers = Vec::new();
         for encoded in response.evidence {
             let evidence: Evidence = decode(&encoded)?;
-            if evidence.epoch > cluster.get_committee().epoch() {
-                self.clone().fetch_epochs().await?;
+            if cluster.get_epochs().get_committee(evidence.epoch).is_err() {
+                self.clone().fetch_epochs_including(evidence.epoch).await?;
             }
             let committee = cluster.get_epochs().get_committee(evidence.epoch)?.clone();
             let verifier = evidence.start_verification(&committee)?;

@@ -6,6 +6,7 @@ use nuvale_types::{BlockTime, EpochChain, EpochProof, Evidence, Receipt};
 use serde::Serialize;
 use serde_json::value::to_raw_value;
 
+use crate::Cluster;
 use crate::parallel::map_in_parallel;
 
 /// The lines that one thread formats at a time.
@@ -27,13 +28,29 @@ pub fn format_line(buffer: &mut Vec<u8>, content: &impl Serialize) -> serde_json
 }
 
 /// Like [`format_line`], with the proofs of `epochs` (C4). The line then verifies with the genesis
-/// alone, and grows with every configuration change.
+/// alone, and grows with every change of nodes, operators or limits.
 pub fn format_self_contained_line(
     buffer: &mut Vec<u8>,
     content: &impl Serialize,
     epochs: &EpochChain,
 ) -> serde_json::Result<()> {
-    format_line(buffer, &SelfContainedLine { content, epoch_proofs: epochs.proofs() })
+    let epoch_proofs = &epochs.list_document_proofs(epochs.current().epoch(), None);
+    format_line(buffer, &SelfContainedLine { content, epoch_proofs })
+}
+
+impl Cluster {
+    /// Like [`format_self_contained_line`], and also proves the name of the entry's member.
+    pub fn format_self_contained_receipt(
+        &self,
+        buffer: &mut Vec<u8>,
+        receipt: &Receipt,
+    ) -> serde_json::Result<()> {
+        let epochs = self.get_epochs();
+        let member_id =
+            Some(receipt.entry.member_id).filter(|id| epochs.find_member_name(*id).is_some());
+        let epoch_proofs = &epochs.list_document_proofs(epochs.current().epoch(), member_id);
+        format_line(buffer, &SelfContainedLine { content: receipt, epoch_proofs })
+    }
 }
 
 /// Like [`format_self_contained_line`], with only the proofs that lead to the epoch of `evidence`. The
@@ -43,12 +60,8 @@ pub fn format_evidence_line(
     evidence: &Evidence,
     epochs: &EpochChain,
 ) -> serde_json::Result<()> {
-    let proofs = epochs.proofs();
-    let proof_count = proofs.partition_point(|it| it.certificate.header.epoch < evidence.epoch);
-    format_line(
-        buffer,
-        &SelfContainedLine { content: evidence, epoch_proofs: &proofs[..proof_count] },
-    )
+    let epoch_proofs = &epochs.list_document_proofs(evidence.epoch, None);
+    format_line(buffer, &SelfContainedLine { content: evidence, epoch_proofs })
 }
 
 /// Appends one line per receipt to `buffer`. Neighboring receipts mostly share their certificate,

@@ -9,7 +9,7 @@ use nuvale_api::framing::Query;
 use nuvale_api::{decode_hashes, proto};
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::merkle::{Frontier, verify_consistency, verify_inclusion};
-use nuvale_types::{Checkpoint, Digest, Position, VerifiedCertificate, VerifyError};
+use nuvale_types::{Checkpoint, Digest, Epoch, Position, VerifiedCertificate, VerifyError};
 
 use crate::client::Node;
 use crate::{Client, Error, Fork, NodeError, TrustedCheckpoint};
@@ -96,24 +96,63 @@ impl Node {
         }
     }
 
-    /// C4: verifies the proofs in order, and treats each epoch's end as one more checkpoint.
+    /// C4: verifies the proofs in order, and skips what it can (C12).
     pub async fn fetch_epochs(mut self) -> Result<(), NodeError> {
-        let cluster = self.client.cluster();
         loop {
-            let known_epoch = cluster.get_committee().epoch();
-            let request = proto::GetEpochProofsRequest { known_epoch: known_epoch.0 };
-            let proofs = self.rpc.get_epoch_proofs(request).await?.into_inner().proofs;
-            let proofs = cluster.resolve_epoch_proofs(known_epoch, &proofs).await?;
-            self.client.check_unproved_tails(None)?;
-            for proof in proofs {
-                let certificate =
-                    cluster.get_certificate_cache().verify(&encode(&proof.certificate))?;
-                self.client.record_extension(Checkpoint::empty(), &certificate)?;
-            }
-            if cluster.get_committee().epoch() == known_epoch {
+            let known_epoch = self.client.cluster().get_committee().epoch();
+            self.fetch_epoch_proofs(known_epoch, true).await?;
+            if self.client.cluster().get_committee().epoch() == known_epoch {
                 return Ok(());
             }
         }
+    }
+
+    /// Like [`Node::fetch_epochs`], and does not skip `epoch`.
+    pub async fn fetch_epochs_including(mut self, epoch: Epoch) -> Result<(), NodeError> {
+        self.clone().fetch_epochs().await?;
+        let epochs = self.client.cluster().get_epochs();
+        if epoch < epochs.current().epoch() && epochs.get_committee(epoch).is_err() {
+            self.fetch_epoch_proofs(Epoch(epoch.0 - 1), false).await?;
+        }
+        Ok(())
+    }
+
+    /// Completes the known epochs up to `last_epoch`.
+    pub async fn fetch_skipped_epochs(mut self, last_epoch: Epoch) -> Result<(), NodeError> {
+        let mut previous = None;
+        loop {
+            let epoch = self.client.cluster().get_epochs().get_complete_epoch();
+            if epoch >= last_epoch {
+                return Ok(());
+            }
+            if previous.replace(epoch) == Some(epoch) {
+                return Err(NodeError::Unavailable(format!("it lacks the end of epoch {epoch}")));
+            }
+            self.fetch_epoch_proofs(epoch, false).await?;
+        }
+    }
+
+    /// Treats each epoch's end as one more checkpoint.
+    async fn fetch_epoch_proofs(
+        &mut self,
+        known_epoch: Epoch,
+        skips_epochs: bool,
+    ) -> Result<(), NodeError> {
+        let cluster = self.client.cluster();
+        let request = proto::GetEpochProofsRequest { known_epoch: known_epoch.0, skips_epochs };
+        let proofs = self.rpc.get_epoch_proofs(request).await?.into_inner().proofs;
+        let proofs = cluster.resolve_epoch_proofs(&proofs).await?;
+        self.client.check_unproved_tails(None)?;
+        // Linking the ends of all skipped epochs would take one request each.
+        let newest_epoch = cluster.get_committee().epoch();
+        for proof in
+            proofs.iter().filter(|it| skips_epochs || it.record.change.epoch == newest_epoch)
+        {
+            let certificate =
+                cluster.get_certificate_cache().verify(&encode(&proof.certificate))?;
+            self.client.record_extension(Checkpoint::empty(), &certificate)?;
+        }
+        Ok(())
     }
 
     /// Verifies that a response comes from a committed prefix that extends `known` and has at least

@@ -2,8 +2,9 @@
 //!
 //! The file needs no trust, because every proof is verified from the genesis. Receipts need it for
 //! offline verification. It also tells a node or client where the ledger is once the nodes of the genesis
-//! have moved or changed their keys.
+//! have moved or changed their keys. It skips the epochs that changed only members and auditors (C12).
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_types::{Epoch, EpochChain, EpochProof, generate_random_bytes};
+use serde::Deserialize;
 use serde_json::value::{RawValue, to_raw_value};
 
 use crate::durable::{get_parent_directory, rename_durably};
@@ -66,17 +68,19 @@ pub fn extend_from_file(epochs: &mut EpochChain, path: &Path) -> Result<(), File
 /// Adds to the file at `path` the proofs of `epochs` that it lacks. Fails if the two conflict.
 ///
 /// It takes no lock, so a paused writer delays nobody. Each writer creates a candidate file, deletes the
-/// candidates with another number of proofs, reads the file again, and renames its candidate. Of two
-/// concurrent writers, one therefore loses its candidate or sees the other's result: the file never shrinks.
+/// candidates with another newest epoch, reads the file again, and renames its candidate. Of two
+/// concurrent writers, one therefore loses its candidate or sees the other's result: its newest epoch never decreases.
 pub fn extend_epoch_file(path: &Path, epochs: &EpochChain) -> Result<(), FileError> {
     let convert_error = |error: io::Error| FileError::new(path, error);
     let target = &resolve_symbolic_links(path).map_err(convert_error)?;
+    let stored = epochs.list_stored_proofs();
+    let newest_epoch = stored.last().map_or(Epoch(0), |proof| proof.record.change.epoch);
     for attempt_index in 0..MAX_REPLACE_ATTEMPTS {
-        let Some(proofs) = merge_proofs(path, epochs)? else { return Ok(()) };
-        let candidate = CandidateFile::create(target, &proofs)
+        let Some(proofs) = merge_proofs(path, epochs, &stored)? else { return Ok(()) };
+        let candidate = CandidateFile::create(target, newest_epoch, &proofs)
             .map_err(|error| FileError::new(path, error.cause))?;
-        remove_other_candidates(target, proofs.len()).map_err(convert_error)?;
-        if merge_proofs(path, epochs)?.is_none() {
+        remove_other_candidates(target, newest_epoch).map_err(convert_error)?;
+        if merge_proofs(path, epochs, &stored)?.is_none() {
             return Ok(());
         }
         match candidate.rename_to(target) {
@@ -94,27 +98,56 @@ pub fn extend_epoch_file(path: &Path, epochs: &EpochChain) -> Result<(), FileErr
     )))
 }
 
-/// The new content of the file at `path`, or `None` if it has all of `epochs`.
-fn merge_proofs(path: &Path, epochs: &EpochChain) -> Result<Option<Vec<Box<RawValue>>>, FileError> {
-    let mut proofs = read_proofs(path)?;
+/// The new content of the file at `path`, or `None` if it reaches the end of `stored`, which are of `epochs`.
+/// An epoch can have several proofs, and keeps the one in the file.
+fn merge_proofs(
+    path: &Path,
+    epochs: &EpochChain,
+    stored: &[Arc<EpochProof>],
+) -> Result<Option<Vec<Box<RawValue>>>, FileError> {
+    let proofs = read_proofs(path)?;
     add_proofs(&mut epochs.clone(), &proofs).map_err(|cause| FileError::new(path, cause))?;
-    if proofs.len() >= epochs.proofs().len() && path.exists() {
+    let mut saved = BTreeMap::from_iter(proofs.into_iter().map(|it| (parse_epoch(&it), it)));
+    let get_epoch = |proof: &Arc<EpochProof>| Some(proof.record.change.epoch);
+    if saved.keys().last().copied() >= stored.last().map(get_epoch) && path.exists() {
         return Ok(None);
     }
-    for proof in &epochs.proofs()[proofs.len()..] {
-        proofs.push(to_raw_value(proof).expect("a proof is valid JSON"));
-    }
-    Ok(Some(proofs))
+    let select_proof = |proof| {
+        let encode_proof = || to_raw_value(proof).expect("a proof is valid JSON");
+        saved.remove(&get_epoch(proof)).unwrap_or_else(encode_proof)
+    };
+    Ok(Some(stored.iter().map(select_proof).collect()))
 }
 
-/// `TARGET.PROOF_COUNT.RANDOM.candidate`: the next content of an epoch file. Dropping it deletes it.
+/// The epoch that `proof` claims to start.
+fn parse_epoch(proof: &RawValue) -> Option<Epoch> {
+    #[derive(Deserialize)]
+    struct Proof {
+        record: Record,
+    }
+    #[derive(Deserialize)]
+    struct Record {
+        change: Change,
+    }
+    #[derive(Deserialize)]
+    struct Change {
+        epoch: Epoch,
+    }
+    Some(serde_json::from_str::<Proof>(proof.get()).ok()?.record.change.epoch)
+}
+
+/// `TARGET.NEWEST_EPOCH.RANDOM.candidate`: the next content of an epoch file. Dropping it deletes it.
 struct CandidateFile(PathBuf);
 
 impl CandidateFile {
-    fn create(target: &Path, proofs: &[Box<RawValue>]) -> Result<Self, FileError> {
-        let (proof_count, id) = (proofs.len(), const_hex::encode(generate_random_bytes::<4>()));
+    fn create(
+        target: &Path,
+        newest_epoch: Epoch,
+        proofs: &[Box<RawValue>],
+    ) -> Result<Self, FileError> {
+        let id = const_hex::encode(generate_random_bytes::<4>());
         let file =
-            Self(target.with_added_extension(format!("{proof_count}.{id}.{CANDIDATE_EXTENSION}")));
+            Self(target.with_added_extension(format!("{newest_epoch}.{id}.{CANDIDATE_EXTENSION}")));
         replace_public_json_file(&file.0, &proofs).map(|()| file)
     }
 
@@ -129,14 +162,14 @@ impl Drop for CandidateFile {
     }
 }
 
-/// Keeps those with `proof_count` proofs, so that the many writers of one new epoch do not interrupt each other.
-fn remove_other_candidates(target: &Path, proof_count: usize) -> io::Result<()> {
+/// Keeps those with `newest_epoch`, so that the many writers of one new epoch do not interrupt each other.
+fn remove_other_candidates(target: &Path, newest_epoch: Epoch) -> io::Result<()> {
     for entry in fs::read_dir(get_parent_directory(target)?)? {
         let path = entry?.path();
         let prefix = path.with_extension("").with_extension("");
         if path.extension() == Some(CANDIDATE_EXTENSION.as_ref())
             && prefix.file_stem() == target.file_name()
-            && prefix.extension() != Some(proof_count.to_string().as_ref())
+            && prefix.extension() != Some(newest_epoch.to_string().as_ref())
             && let Err(error) = fs::remove_file(&path)
             && error.kind() != ErrorKind::NotFound
         {
@@ -161,7 +194,12 @@ fn read_proofs(path: &Path) -> Result<Vec<Box<RawValue>>, FileError> {
 
 /// Of the epochs that both sides know, only the newest is compared. Its checkpoint covers the others.
 fn add_proofs(epochs: &mut EpochChain, proofs: &[Box<RawValue>]) -> Result<(), FileErrorCause> {
-    let first_index = epochs.proofs().len().min(proofs.len()).saturating_sub(1);
+    let known_epoch = epochs.current().epoch();
+    let is_known = |proof: &RawValue| parse_epoch(proof).is_some_and(|epoch| epoch <= known_epoch);
+    let first_index = match known_epoch {
+        Epoch(0) => 0,
+        _ => proofs.partition_point(|proof| is_known(proof)).saturating_sub(1),
+    };
     for proof in &proofs[first_index..] {
         epochs.extend(parse_json::<Arc<EpochProof>>(proof.get())?)?;
     }

@@ -240,7 +240,7 @@ pub async fn get_cutoff(
 
 pub async fn get_epochs(State(gateway): State<Arc<Gateway>>) -> Result<Response, ApiError> {
     gateway.client.fetch_epochs_until(|| false).await?;
-    Ok(JsonLine(gateway.client.cluster().get_epochs().proofs()).into_response())
+    Ok(JsonLine(gateway.client.cluster().get_epochs().list_stored_proofs()).into_response())
 }
 
 /// Reads the first page before the status is sent, so that most failures get one of their own.

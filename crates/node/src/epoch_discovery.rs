@@ -102,9 +102,9 @@ impl EpochDiscovery {
             let selected =
                 peers.iter().cycle().skip(first_index).take(PEERS_PER_SEARCH.min(peers.len()));
             let chains = join_all(selected.map(|peer| self.fetch_epochs(peer))).await;
-            let newest = chains.into_iter().max_by_key(|epochs| epochs.proofs().len());
+            let newest = chains.into_iter().max_by_key(|epochs| epochs.current().epoch());
             if let Some(epochs) =
-                newest.filter(|it| it.proofs().len() > self.get_epochs().proofs().len())
+                newest.filter(|it| it.current().epoch() > self.get_epochs().current().epoch())
             {
                 return epochs;
             }
@@ -122,9 +122,9 @@ impl EpochDiscovery {
             while let Some(proof) =
                 self.connector.fetch_epoch_proof(peer, epochs.current().epoch()).await?
             {
-                let expected = epochs.current().epoch().next();
+                let known_epoch = epochs.current().epoch();
                 epochs.extend(proof)?;
-                epochs.current().check_epoch(expected)?;
+                anyhow::ensure!(epochs.current().epoch() > known_epoch, "it repeats a known epoch");
             }
             anyhow::Ok(())
         };

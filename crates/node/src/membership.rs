@@ -9,7 +9,9 @@ use tokio::sync::watch;
 /// holders of the epoch's end. A recovery plan carries that end itself, and its lost nodes must not run.
 pub fn find_outgoing_committee(epochs: &EpochChain) -> Option<&Arc<Committee>> {
     let epoch = Epoch(epochs.current().epoch().0.checked_sub(1)?);
-    epochs.get_committee(epoch).ok().filter(|_| epochs.find_recovery_proof(epoch).is_none())
+    // A skipped epoch has the nodes of the last known one.
+    let outgoing = epochs.iter_committees().rev().nth(1);
+    outgoing.filter(|_| epochs.find_recovery_proof(epoch).is_none())
 }
 
 #[derive(Clone)]
@@ -69,7 +71,8 @@ impl Membership {
 
     /// The longer of `logged` and the chain that epoch proofs have shown.
     pub fn select_newest_epochs(&self, logged: &EpochChain) -> EpochChain {
-        std::cmp::max_by_key(logged, &self.known_epochs.1.borrow(), |it| it.proofs().len()).clone()
+        std::cmp::max_by_key(logged, &self.known_epochs.1.borrow(), |it| it.current().epoch())
+            .clone()
     }
 
     pub fn publish_known_epochs(&self, epochs: &EpochChain) {

@@ -105,14 +105,16 @@ impl EpochChain {
         proofs
     }
 
-    /// The proofs that a client stores: the required ones, of which only the newest lists the members.
+    /// The proofs that a party stores: the required ones, as far as they list all members.
     pub fn list_stored_proofs(&self) -> Vec<Arc<EpochProof>> {
-        let mut committees = self.committees.iter();
-        let newest = committees.rfind(|it| it.configuration().members.is_complete());
-        let newest_epoch = newest.expect("the genesis has all members").epoch();
-        let mut proofs = self.list_required_proofs(Epoch(0), newest_epoch);
-        proofs.iter_mut().rev().skip(1).for_each(|proof| *proof = proof.omit_members(None));
-        proofs
+        let is_complete =
+            |it: &Arc<EpochProof>| it.record.change.configuration.members.is_complete();
+        let newest = self.proofs.iter().rfind(|proof| is_complete(proof));
+        let newest_epoch = newest.map_or(Epoch(0), |proof| proof.record.change.epoch);
+        self.list_required_proofs(Epoch(0), newest_epoch)
+            .into_iter()
+            .take_while(is_complete)
+            .collect()
     }
 
     /// The proofs that a document of `epoch` carries. Of the members, they prove only `member_id`.

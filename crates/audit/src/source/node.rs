@@ -102,6 +102,8 @@ impl NodeSource {
                 page => target = page?.certificate,
             }
         }
+        // The audit verifies each signature with the member keys of its epoch.
+        client.fetch_skipped_epochs().await?;
         let auditor_key = auditor_key.clone();
         Ok(Self { target, clients, auditor_key, options, runtime: Handle::current() })
     }

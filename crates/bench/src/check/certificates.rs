@@ -116,9 +116,9 @@ pub(super) fn check_evidence(
 ) {
     let mut named_nodes = BTreeSet::new();
     for evidence in stored_evidence {
-        let committee = epochs.get_committee(evidence.epoch);
+        let committee = epochs.get_certifiers(evidence.epoch);
         let verifier =
-            committee.and_then(|committee| evidence.clone().start_verification(committee));
+            committee.and_then(|committee| evidence.clone().start_verification(&committee));
         // The omitted headers are verified only for a running node, by the client that reads its evidence.
         match verifier.and_then(EvidenceVerifier::finish_stored) {
             Ok(verified) => drop(named_nodes.insert(verified.node_id)),

@@ -133,7 +133,7 @@ fn read_certificate(path: &Path, epochs: &EpochChain) -> io::Result<Option<Verif
         let parsed = serde_json::from_slice::<(u64, Certificate)>(&text).ok();
         // A certificate beyond the end of its epoch is no damage: it exposes a disaster recovery.
         let certificate = parsed.and_then(|(_, parsed)| {
-            let committee = epochs.get_committee(parsed.header.epoch).ok()?;
+            let committee = &epochs.get_certifiers(parsed.header.epoch).ok()?;
             parsed.verify(committee).ok()
         });
         if certificate.is_some() || text == previous_text {

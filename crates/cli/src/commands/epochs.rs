@@ -18,5 +18,5 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    print_json(&Session::fetch_epochs(&arguments.client).await?.proofs())
+    print_json(&Session::fetch_epochs(&arguments.client).await?.list_stored_proofs())
 }

@@ -4,7 +4,7 @@ use anyhow::Context;
 use nuvale_types::StreamId;
 
 use crate::options::ClientOptions;
-use crate::proof_printer::print_self_contained;
+use crate::proof_printer::print_self_contained_receipt;
 use crate::session::Session;
 
 /// Fetch the receipt of one of the member's entries
@@ -31,5 +31,5 @@ pub async fn run(Arguments { stream, sequence, client }: Arguments) -> anyhow::R
         format!("stream {stream} has no committed entry with sequence number {sequence}")
     })?;
     session.save_checkpoint().await?;
-    print_self_contained(&receipt, session.client.cluster())
+    print_self_contained_receipt(&receipt, session.client.cluster())
 }

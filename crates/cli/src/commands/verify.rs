@@ -121,7 +121,7 @@ impl Verifier {
         let relation =
             self.cutoffs.record_verdict(&mut verdict, &self.epochs).map(|it| it.to_string());
         let is_shown = self.shows_facts || matches!(verdict.fact, Some(ProvedFact::Cutoff { .. }));
-        let fact = is_shown.then(|| describe_fact(&verdict)).flatten();
+        let fact = is_shown.then(|| describe_fact(&verdict, &self.epochs)).flatten();
         for description in fact.into_iter().chain(relation) {
             progress.suspend(|| print_line(format_args!("{path}:{line_number}: {description}")))?;
         }
@@ -132,7 +132,7 @@ impl Verifier {
     }
 }
 
-fn describe_fact(verdict: &Verdict) -> Option<String> {
+fn describe_fact(verdict: &Verdict, epochs: &EpochChain) -> Option<String> {
     let ledger = verdict.result.as_ref().ok()?.as_ref().map_or_else(String::new, |line| {
         let time = line.certificate.get_time().map(|time| format!(", recorded by {time}"));
         format!(
@@ -144,11 +144,13 @@ fn describe_fact(verdict: &Verdict) -> Option<String> {
     Some(match verdict.fact.as_ref()? {
         ProvedFact::Leaf { position, entry: Some(entry), .. } => {
             let Entry { member_id, stream_id, sequence, payload, .. } = entry;
+            let name = epochs.find_member_name(*member_id).map(|name| format!(" ({name:?})"));
+            let name = name.unwrap_or_default();
             // Both forms escape what a terminal would interpret.
             let payload = str::from_utf8(payload)
                 .map_or_else(|_| format!("{payload:?}"), |text| format!("{text:?}"));
             format!(
-                "member {member_id}, stream {stream_id}, sequence {sequence} is at position \
+                "member {member_id}{name}, stream {stream_id}, sequence {sequence} is at position \
                  {position} of {ledger}: {payload}"
             )
         }

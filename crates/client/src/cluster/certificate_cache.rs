@@ -88,7 +88,7 @@ impl CertificateCache {
         let key = (certificate.header, certificate.votes.len());
         let known = self.by_header_and_vote_count.lock().get(&key);
         if let Some(known) = known.filter(|known| !known.header.is_recovery()) {
-            let committee = self.epochs.get_committee(certificate.header.epoch)?;
+            let committee = &self.epochs.get_certifiers(certificate.header.epoch)?;
             return certificate.verify_with(committee, &mut (&known).into());
         }
         let verified = self.epochs.verify_certificate(certificate)?;

@@ -18,7 +18,7 @@ use futures::future::OptionFuture;
 use nuvale_api::epoch_file::{extend_epoch_file, extend_from_file, get_epoch_file, read_epochs};
 use nuvale_api::files::{FileError, FileErrorCause};
 use nuvale_flow::ClusterHealth;
-use nuvale_types::encoding::decode;
+use nuvale_types::encoding::{decode, decode_prefix};
 use nuvale_types::{
     Committee, Configuration, ConfigurationError, EnvelopeFormat, Epoch, EpochChain, EpochProof,
     LedgerId, VerifyError,
@@ -129,6 +129,9 @@ impl Cluster {
     /// Verifies `proof` and adds the epoch that it starts, unless that epoch is known. Blocks on the
     /// disk to save it in the epoch file.
     pub fn add_epoch_proof(&self, proof: Arc<EpochProof>) -> Result<(), VerifyError> {
+        if !proof.record.change.configuration.members.is_complete() {
+            return Err(ConfigurationError::OmittedMembers.into());
+        }
         let mut epochs = EpochChain::clone(&self.get_epochs());
         epochs.extend(proof)?;
         if epochs.current().epoch() > self.get_committee().epoch() {
@@ -140,53 +143,49 @@ impl Cluster {
 
     fn adopt_epochs(&self, epochs: EpochChain) {
         let mut certificates = self.0.certificates.write();
+        let get_extent = |it: &EpochChain| (it.current().epoch(), it.proofs().len());
         if epochs.current().epoch() > certificates.epochs.current().epoch() {
             self.0.health.set_committee(epochs.current().clone());
+        }
+        if get_extent(&epochs) > get_extent(&certificates.epochs) {
             *certificates = Arc::new(CertificateCache::new(epochs));
         }
     }
 
-    /// `encoded` are the proofs that end `first_epoch` and its successors. Returns them, and decodes
-    /// and verifies only the unknown ones: all clients see a new epoch at once, and a proof with 400
-    /// keys takes milliseconds.
+    /// Returns the proofs, and decodes and verifies only the unknown ones: all clients see a new epoch at
+    /// once, and a proof with 400 keys takes milliseconds.
     pub(crate) async fn resolve_epoch_proofs(
         &self,
-        first_epoch: Epoch,
         encoded: &[Bytes],
     ) -> Result<Vec<Arc<EpochProof>>, VerifyError> {
-        let first_index = first_epoch.0 as usize;
-        if let Some(known) =
-            self.get_epochs().proofs().get(first_index..first_index + encoded.len())
-        {
-            return Ok(known.to_vec());
+        let epochs = self.get_epochs();
+        if let Some(known) = encoded.iter().map(|it| find_known_proof(&epochs, it)).collect() {
+            return Ok(known);
         }
         // In a task, because a caller that stops polling would keep the lock from all other clients.
         let (cluster, copy) = (self.clone(), encoded.to_vec());
-        match tokio::spawn(async move { cluster.add_encoded_proofs(first_epoch, &copy).await })
-            .await
-        {
+        match tokio::spawn(async move { cluster.add_encoded_proofs(&copy).await }).await {
             Ok(result) => result,
-            Err(_) => self.add_encoded_proofs(first_epoch, encoded).await,
+            Err(_) => self.add_encoded_proofs(encoded).await,
         }
     }
 
     async fn add_encoded_proofs(
         &self,
-        first_epoch: Epoch,
         encoded: &[Bytes],
     ) -> Result<Vec<Arc<EpochProof>>, VerifyError> {
         let _turn = self.0.epoch_verification.lock().await;
         let mut epochs = EpochChain::clone(&self.get_epochs());
         let mut proofs = Vec::new();
-        for (index, encoded) in (first_epoch.0 as usize..).zip(encoded) {
-            if index == epochs.proofs().len() {
+        for encoded in encoded {
+            if find_known_proof(&epochs, encoded).is_none() {
                 epochs.extend(decode(encoded)?)?;
             }
-            proofs.push(epochs.proofs().get(index).cloned().ok_or(
-                VerifyError::InvalidEpochChange("it ends another epoch than the requested one"),
-            )?);
+            proofs.extend(find_known_proof(&epochs, encoded));
         }
-        if epochs.current().epoch() > self.get_committee().epoch() {
+        if epochs.current().epoch() <= self.get_committee().epoch() {
+            self.adopt_epochs(epochs);
+        } else {
             let cluster = self.clone();
             let save_and_adopt = move || {
                 cluster.save_epochs(&epochs);
@@ -294,6 +293,12 @@ impl Cluster {
     }
 }
 
+/// The known proof of the epoch that `encoded` claims to start.
+fn find_known_proof(epochs: &EpochChain, mut encoded: &[u8]) -> Option<Arc<EpochProof>> {
+    let (_, epoch): (LedgerId, Epoch) = decode_prefix(&mut encoded).ok()?;
+    epochs.find_ending_proof(Epoch(epoch.0.checked_sub(1)?)).cloned()
+}
+
 /// Whether a repetition can succeed without a change of the file, its permissions or its mount.
 fn is_transient(error: &FileError) -> bool {
     let FileErrorCause::Io(cause) = &error.cause else { return false };
@@ -315,10 +320,10 @@ mod tests {
         let cluster = Cluster::new(build_configuration(4, 1)).unwrap();
         let encoded = [Bytes::from("malformed")];
         let guard = cluster.0.epoch_verification.lock().await;
-        let mut unpolled = Box::pin(cluster.resolve_epoch_proofs(Epoch(0), &encoded));
+        let mut unpolled = Box::pin(cluster.resolve_epoch_proofs(&encoded));
         assert!((&mut unpolled).now_or_never().is_none());
         drop(guard);
-        let call = cluster.resolve_epoch_proofs(Epoch(0), &encoded);
+        let call = cluster.resolve_epoch_proofs(&encoded);
         assert!(tokio::time::timeout(Duration::from_secs(60), call).await.unwrap().is_err());
     }
 }

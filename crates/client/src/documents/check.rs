@@ -42,7 +42,7 @@ pub(super) fn check_documents(
     let format = epochs.get_envelope_format();
     let check_claim = |claim| match claim {
         Claim::Evidence(evidence) => {
-            let committee = epochs.get_committee(evidence.epoch)?;
+            let committee = &epochs.get_certifiers(evidence.epoch)?;
             Ok(Checked::Evidence(Box::new(evidence.start_verification(committee)?)))
         }
         Claim::Headers(headers) => Ok(Checked::Headers(headers)),

@@ -72,6 +72,20 @@ impl Client {
         }
     }
 
+    /// Fetches the known epochs that this client has skipped, which changed only members and auditors. That
+    /// takes one whole configuration per epoch.
+    pub async fn fetch_skipped_epochs(&self) -> Result<(), Error> {
+        let last_epoch = self.cluster().get_committee().epoch();
+        loop {
+            let complete_epoch = self.cluster().get_epochs().get_complete_epoch();
+            if complete_epoch >= last_epoch {
+                return Ok(());
+            }
+            // Each request has its own timeout.
+            self.retry(|node| node.fetch_skipped_epochs(complete_epoch.next())).await?;
+        }
+    }
+
     /// Fetches epochs until `is_sufficient` holds, or until a quorum has no newer one.
     pub async fn fetch_epochs_until(&self, is_sufficient: impl Fn() -> bool) -> Result<(), Error> {
         if is_sufficient() {

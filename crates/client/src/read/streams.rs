@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use nuvale_api::proto;
-use nuvale_types::{ClientRole, Epoch, MemberId, Position, Receipt, StreamId, StreamKey};
+use nuvale_types::{ClientRole, MemberId, Position, Receipt, StreamId, StreamKey};
 
 use super::entry_query::{CertificateChoice, EntryQuery};
 use super::query::PageRequest;
@@ -73,11 +73,13 @@ impl Client {
     pub(crate) async fn check_member(&self, member_id: MemberId) -> Result<(), Error> {
         let is_known = || {
             let epochs = self.cluster().get_epochs();
-            (0..=epochs.current().epoch().0).rev().any(|epoch| {
-                epochs.get_committee(Epoch(epoch)).is_ok_and(|it| it.get_member(member_id).is_ok())
-            })
+            let mut lists = epochs.iter_committees().rev().map(|it| &it.configuration().members);
+            lists.any(|members| members.find_member(member_id).is_some())
         };
         self.fetch_epochs_until(is_known).await?;
+        if !is_known() {
+            self.fetch_skipped_epochs().await?;
+        }
         is_known().then_some(()).ok_or(Error::UnknownMember(member_id))
     }
 }

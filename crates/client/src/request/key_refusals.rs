@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use nuvale_types::{Epoch, NodeId};
+use nuvale_types::NodeId;
 
 use crate::{Client, Error, NodeError};
 
@@ -22,9 +22,10 @@ impl Client {
             return false;
         }
         let epochs = self.cluster().get_epochs();
-        (0..=epochs.current().epoch().0)
-            .flat_map(|epoch| epochs.get_committee(Epoch(epoch)))
-            .any(|committee| !committee.is_key_listed(&self.0.public_key))
+        !epochs.is_complete()
+            || epochs
+                .iter_committees()
+                .any(|committee| !committee.is_key_listed(&self.0.public_key))
     }
 
     /// Completes only if a quorum of the newest known epoch refuses the key.

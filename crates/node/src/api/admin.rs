@@ -183,11 +183,12 @@ pub fn get_epoch_proofs(
     served: &ServedLedger,
     request: proto::GetEpochProofsRequest,
 ) -> proto::GetEpochProofsResponse {
-    let epochs = served.ledger.get_epochs();
-    let proofs = epochs
-        .proofs()
-        .iter()
-        .skip(request.known_epoch as usize)
-        .take(MAX_EPOCH_PROOFS_PER_RESPONSE);
+    let (epochs, known_epoch) =
+        (served.ledger.get_epochs(), nuvale_types::Epoch(request.known_epoch));
+    let proofs = match request.skips_epochs {
+        true => &epochs.list_required_proofs(known_epoch, epochs.current().epoch()),
+        false => epochs.get_proofs_after(known_epoch),
+    };
+    let proofs = proofs.iter().take(MAX_EPOCH_PROOFS_PER_RESPONSE);
     proto::GetEpochProofsResponse { proofs: proofs.map(|proof| encode(proof).into()).collect() }
 }

@@ -24,7 +24,9 @@ pub async fn serve_epoch_proof(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     epochs: EpochChain,
 ) -> io::Result<()> {
-    let proof = epochs.proofs().get(stream.read_u64_le().await? as usize);
+    let known_epoch = Epoch(stream.read_u64_le().await?);
+    let proofs = epochs.list_required_proofs(known_epoch, epochs.current().epoch());
+    let proof = proofs.first();
     stream.write_all(&encode(&proof.map(encode).unwrap_or_default())).await?;
     stream.shutdown().await
 }

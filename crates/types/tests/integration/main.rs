@@ -11,4 +11,5 @@ mod merkle_vectors;
 mod pinned_bytes;
 mod samples;
 mod signatures;
+mod skipped_epochs;
 mod submissions;

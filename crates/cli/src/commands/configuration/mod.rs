@@ -155,9 +155,14 @@ async fn propose_change(
     edits: &Edits,
     output: &Path,
 ) -> anyhow::Result<()> {
-    let epochs = connect_client(options).await?.cluster().get_epochs();
-    let current = epochs.current();
+    let client = connect_client(options).await?;
+    let current = &client.cluster().get_committee();
     let configuration = edits.apply(current)?;
+    // C7: a skipped epoch may have had the ID. Nodes check every other reuse at `submit`.
+    if configuration.members.iter().any(|member| current.get_member(member.id).is_err()) {
+        client.fetch_skipped_epochs().await?;
+    }
+    let epochs = client.cluster().get_epochs();
     ensure!(configuration != *current.configuration(), "the proposal changes nothing");
     let action = Action::Change(Box::new(ConfigurationChange::new(current, configuration)));
     let proposal = Proposal::new(&epochs, action, Vec::new())?;

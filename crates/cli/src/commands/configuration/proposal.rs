@@ -107,11 +107,16 @@ impl Proposal {
     ) -> anyhow::Result<Self> {
         action.validate(epochs.current()).context("the change is refused")?;
         let identity_error = action.find_identity_error(epochs);
+        let epoch_proofs = match action {
+            Action::Change(_) => epochs.list_stored_proofs(),
+            // Blocks and losses can be of any epoch.
+            Action::Recovery(_) | Action::Loss(_) => epochs.proofs().to_vec(),
+        };
         let file = ProposalFile {
             format_version: PROPOSAL_FILE_VERSION,
             action,
             signatures: Vec::new(),
-            epoch_proofs: epochs.proofs().to_vec(),
+            epoch_proofs,
             blocks: CarriedBlocks(blocks),
             snapshot: None,
             loss: None,
@@ -170,7 +175,8 @@ impl Proposal {
             epochs.extend(proof.clone())?;
             known_epochs.extend(proof.clone())?;
         }
-        let committee = epochs.get_committee(Epoch(file.epoch_proofs.len() as u64))?;
+        let committee = epochs.current();
+        committee.configuration().validate()?;
         file.action.validate(committee)?;
         committee
             .verify_operator_signatures(&file.action.encode_signed_bytes(), &file.signatures)?;

@@ -113,7 +113,9 @@ fn read_later_proofs(
         &get_epoch_file(&location.get_directory().get_cluster_file()),
     )?;
     extend_from_file(&mut received, &get_received_epoch_file(&location.get_data_directory()?))?;
-    Ok([&installed, &received].map(|it| &it.proofs()[logged_epochs.proofs().len()..]).concat())
+    Ok([&installed, &received]
+        .map(|it| it.get_proofs_after(logged_epochs.current().epoch()))
+        .concat())
 }
 
 /// Also warns of missing positions.
