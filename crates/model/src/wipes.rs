@@ -19,6 +19,8 @@ pub enum WipeMutation {
     SkipLock,
     /// A verification outlasts the wipe and the restore of its copy.
     IgnoreCopyId,
+    /// A verification that a node has saved counts after a restart, although its files were replaced meanwhile.
+    ResumeWithOtherFiles,
     /// `max_faulty` answers suffice.
     CountOneCopyLess,
     /// The final round does not extend to the entries that have committed during the verification.
@@ -93,6 +95,8 @@ pub enum WipeAction {
     Rejoin(NodeSet),
     FetchEntries(usize),
     RestoreDamagedBackup,
+    /// The node restarts with a damaged copy of its files and of its saved verifications. Other restarts change nothing.
+    ReplaceFiles,
 }
 
 impl WipeScope {
@@ -152,7 +156,7 @@ impl Model for WipeScope {
         for index in 0..self.honest_count {
             let others = (0..self.honest_count).filter(|other| *other != index);
             let sets = (0..1 << self.honest_count).filter(|set| set >> index & 1 == 0);
-            let all = ([Lock, Erase, Abort, RestoreDamagedBackup].into_iter())
+            let all = ([Lock, Erase, Abort, RestoreDamagedBackup, ReplaceFiles].into_iter())
                 .chain(others.flat_map(|it| [Verify(it), Confirm(it), FetchEntries(it)]))
                 .chain(sets.flat_map(|it| [Commit(it), FetchSize(it), Rejoin(it)]));
             actions.extend(all.map(|action| (index, action)));
@@ -217,6 +221,16 @@ impl Model for WipeScope {
             }
             (RestoreDamagedBackup, Verifying) if node.old_entry == OldEntry::Missing => {
                 node.old_entry = OldEntry::Damaged;
+            }
+            // The operator keeps the last intact copy, and no wipe has passed its last round on this one.
+            (ReplaceFiles, Verifying) if node.old_entry == OldEntry::Intact => {
+                node.old_entry = OldEntry::Damaged;
+                let is_kept = |it: &Node| it.old_entry == OldEntry::Intact;
+                let is_unconfirmed = state.nodes.iter().all(|it| it.step != Confirmed);
+                (is_unconfirmed && state.nodes.iter().any(is_kept)).then_some(())?;
+                if !self.is_mutated(ResumeWithOtherFiles) {
+                    state.nodes.iter_mut().for_each(|it| it.verified_nodes &= !(1 << index));
+                }
             }
             _ => return None,
         }

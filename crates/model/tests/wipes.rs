@@ -22,6 +22,7 @@ fn each_weakened_rule_loses_an_entry() {
         (SkipFullRead, OLD_ENTRY_SURVIVES),
         (SkipLock, OLD_ENTRY_SURVIVES),
         (IgnoreCopyId, OLD_ENTRY_SURVIVES),
+        (ResumeWithOtherFiles, OLD_ENTRY_SURVIVES),
         (CountOneCopyLess, OLD_ENTRY_SURVIVES),
         (KeepInitialSize, NEW_ENTRY_SURVIVES),
         (AskOneNodeLess, NEW_ENTRY_SURVIVES),

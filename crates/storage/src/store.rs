@@ -72,10 +72,10 @@ impl ReplayedStore {
         let recovery = recovery::recover(&segments, writer, initial_state, &options)?;
         if let Some(writer) = &mut archive_writer {
             writer.manifest().check_block_rows(&recovery.index.first_block_rows)?;
-            writer.load_damage_list()?;
+            writer.load_damage_list(false)?;
             writer.load_saved_status()?;
-        } else if let Some(writer) = manifest_writer.filter(|_| !options.refuses_lost_records) {
-            writer.load_damage_list()?;
+        } else if let Some(writer) = manifest_writer {
+            writer.load_damage_list(options.refuses_lost_records)?;
         }
         let space = DiskSpace::new(data_directory, &options);
         let indexes = &recovery.corrected_indexes;

@@ -43,7 +43,11 @@ impl CopyVerifiers {
     fn get_verifier(&self, challenger: Challenger, ledger: &Arc<Ledger>) -> Arc<CopyVerifier> {
         let is_operator = challenger == Challenger::Operator;
         let max_pass_count = if is_operator { MAX_OPERATOR_PASSES } else { MAX_HOST_PASSES };
-        let build = || Arc::new(CopyVerifier::with_max_passes(ledger.clone(), max_pass_count));
+        let name = match challenger {
+            Challenger::Host(node_id) => format!("node-{node_id}"),
+            _ => "operator".into(),
+        };
+        let build = || Arc::new(CopyVerifier::with_name(ledger.clone(), name, max_pass_count));
         self.0.lock().entry(challenger).or_insert_with(build).clone()
     }
 

@@ -19,8 +19,8 @@ pub(super) struct StoredDamageList {
 }
 
 impl ArchiveWriter {
-    /// Without this call, as in an export, the list is not written either.
-    pub fn load_damage_list(&self) -> Result<(), StorageError> {
+    /// With `is_read_only`, as in an export, no change of the list is written.
+    pub fn load_damage_list(&self, is_read_only: bool) -> Result<(), StorageError> {
         let (_, part) = LogPart::split_copy_name(&self.archive.copy_name);
         let path = part.get_path(&self.data_directory, FILE_NAME);
         let mut damaged = match file::find_envelope_file(&path)? {
@@ -33,7 +33,8 @@ impl ArchiveWriter {
         let files = damaged.keys().copied().collect();
         damaged.retain(|file, _| self.archive.contains(*file));
         self.archive.damaged_files.lock().append(&mut damaged);
-        *self.archive.stored_damage_list.lock() = Some(StoredDamageList { path, files });
+        *self.archive.stored_damage_list.lock() =
+            (!is_read_only).then_some(StoredDamageList { path, files });
         Ok(())
     }
 }

@@ -1,5 +1,7 @@
-//! Reads a stopped node's history, so that its recovery report claims only what it holds.
+//! Finds what a stopped node holds, for its recovery report. Appends wait for that, so by default it reads only the
+//! end of the log, and the segments that are missing or have recorded damage. It takes the others to be intact.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,26 +14,28 @@ use super::pacer::{Interruption, StopSignal};
 use super::{Holding, HoldingRange, Holdings, Ledger, LedgerReader};
 use crate::archive::Archive;
 use crate::file_id::FileId;
-use crate::index::{SubmissionRow, TableId};
-use crate::{LogItem, LogOffset, StorageError};
+use crate::index::{BlockRow, SubmissionRow, TableId};
+use crate::{LogItem, LogOffset, LogScanner, StorageError};
 
 /// The parameters of [`Ledger::scan_holdings`].
 #[derive(Clone, Copy)]
 pub struct HistoryScan<'scan> {
     /// If false, the segments that only the archive has count as missing.
     pub reads_archive: bool,
+    /// How many of the newest bytes are read without a sign of damage.
+    pub max_tail_bytes: u64,
     /// Takes the length in bytes of each read.
     pub record_progress: &'scan dyn Fn(usize),
 }
 
 impl Default for HistoryScan<'_> {
     fn default() -> Self {
-        Self { reads_archive: true, record_progress: &|_| {} }
+        Self { reads_archive: true, max_tail_bytes: u64::MAX, record_progress: &|_| {} }
     }
 }
 
 impl Ledger {
-    /// Reads every segment, and describes every committed block.
+    /// Describes every committed block.
     pub fn scan_holdings(&self, mut scan: HistoryScan<'_>) -> Holdings {
         let mut ranges = Vec::new();
         for store in self.iter_stores() {
@@ -60,9 +64,30 @@ impl Ledger {
     /// Divides this store's log into the longest ranges of one holding.
     fn scan_segments(&self, scan: &mut HistoryScan<'_>) -> Vec<(Range<LogOffset>, Holding)> {
         let mut ranges: Vec<(Range<LogOffset>, Holding)> = Vec::new();
+        let (tail_start, mut is_after_damage) = (self.take_tail(scan), false);
+        let local_indexes =
+            BTreeSet::from_iter(self.log.segments.list_segments().unwrap_or_default());
+        let damaged_indexes = self.list_damaged_segments(scan.reads_archive);
+        // A failure may be of those two objects alone, which only a read of the others shows.
+        let is_archive_intact = self.tiers().archive.as_ref().is_some_and(|archive| {
+            scan.reads_archive && tail_start > LogOffset::START && archive.check_readable().is_ok()
+        });
         for index in 0..=self.get_checkable_end().segment {
-            let parts = self.scan_segment_tiers(index, scan).into_iter();
-            for (offsets, holding) in parts.filter(|(offsets, _)| !offsets.is_empty()) {
+            let (is_local, segment_start) =
+                (local_indexes.contains(&index), LogOffset::from_segment(index));
+            let is_archived =
+                is_archive_intact && self.tiers().find_archive(FileId::Segment(index)).is_some();
+            let is_suspect = is_after_damage
+                || damaged_indexes.as_ref().is_none_or(|it| it.contains(&index))
+                || !is_local && !is_archived;
+            let whole = get_segment_start(index)..get_segment_start(index + 1);
+            let parts = match if is_suspect { segment_start } else { tail_start.max(segment_start) }
+            {
+                start if start.segment == index => self.scan_segment_tiers(start, scan),
+                _ => vec![(whole, if is_local { Holding::Local } else { Holding::Archived })],
+            };
+            is_after_damage = parts.iter().any(|(_, holding)| !holding.is_readable());
+            for (offsets, holding) in parts.into_iter().filter(|(offsets, _)| !offsets.is_empty()) {
                 match ranges.last_mut() {
                     Some((last, last_holding)) if *last_holding == holding => {
                         last.end = offsets.end
@@ -74,17 +99,64 @@ impl Ledger {
         ranges
     }
 
+    /// The offset from which this store's log has at most `scan.max_tail_bytes`, which it reduces by those.
+    fn take_tail(&self, scan: &mut HistoryScan<'_>) -> LogOffset {
+        let end = self.get_checkable_end();
+        let archived_count = self.tiers().get_archived_files().get_segment_end().max(1);
+        let archived_bytes =
+            self.tiers().archive.as_ref().map_or(0, |it| it.get_status().archived_bytes);
+        for index in (0..=end.segment).rev() {
+            let local_bytes = self.tiers().find_local_bytes(FileId::Segment(index)).ok().flatten();
+            let length = match index == end.segment {
+                true => end.byte.into(),
+                false => local_bytes.unwrap_or(archived_bytes / u64::from(archived_count)),
+            };
+            if let Some(remaining_bytes) = scan.max_tail_bytes.checked_sub(length) {
+                scan.max_tail_bytes = remaining_bytes;
+                continue;
+            }
+            let byte = (length - std::mem::take(&mut scan.max_tail_bytes)) as u32;
+            let find_block_offset = || {
+                let reader = self.get_reader().without_archive();
+                let row = reader.find_block_row(LogOffset { segment: index, byte }).ok()?;
+                self.get_rows(TableId::Blocks).contains(&row).then_some(())?;
+                Some(reader.read_row::<BlockRow>(TableId::Blocks, row).ok()?.extent.offset)
+            };
+            let offset = local_bytes.and_then(|_| find_block_offset());
+            return offset.unwrap_or(LogOffset::from_segment(index + 1));
+        }
+        LogOffset::START
+    }
+
+    /// The segments in which the node has found damage in either tier, or `None` if the index cannot locate some.
+    fn list_damaged_segments(&self, may_read_archive: bool) -> Option<BTreeSet<u32>> {
+        let mut files = Vec::from_iter(self.repair_list.lock().iter_files().map(|(file, _)| file));
+        for archive in self.tiers().archive.iter() {
+            files.extend(archive.damaged_files.lock().keys());
+        }
+        let reader = LedgerReader { may_read_archive, ..self.get_reader() };
+        let locate_block = |(epoch, height)| {
+            let row =
+                reader.read_row::<BlockRow>(TableId::Blocks, self.find_row_index(epoch, height)?);
+            Some(row.ok()?.extent.offset.segment)
+        };
+        let blocks = self.damaged_blocks.lock().clone().into_iter().map(locate_block);
+        blocks.chain(files.into_iter().filter_map(FileId::as_segment).map(Some)).collect()
+    }
+
+    /// Describes the segment of `start`, of whose local file it reads the bytes from there on.
     /// Clears `scan.reads_archive` once the whole archive fails, so that its timeout is awaited only once.
     fn scan_segment_tiers(
         &self,
-        index: u32,
+        start: LogOffset,
         scan: &mut HistoryScan<'_>,
     ) -> Vec<(Range<LogOffset>, Holding)> {
+        let index = start.segment;
         let file = FileId::Segment(index);
         let whole = get_segment_start(index)..get_segment_start(index + 1);
         let mut unreadable = vec![whole.clone()];
         if !self.tiers().is_evicted(file) {
-            match self.list_damaged_offsets(index, scan) {
+            match self.list_damaged_offsets(start, scan) {
                 Ok(damaged) => unreadable = damaged,
                 Err(error) => tracing::warn!(%error, "cannot read {file}"),
             }
@@ -111,14 +183,15 @@ impl Ledger {
         ranges
     }
 
-    /// Of the local file of segment `index`.
+    /// Of a local segment, from `start` on.
     fn list_damaged_offsets(
         &self,
-        index: u32,
+        start: LogOffset,
         scan: &HistoryScan<'_>,
     ) -> Result<Vec<Range<LogOffset>>, StorageError> {
-        let mut damaged = Vec::new();
-        for item in self.scan_segment(index, self.get_checkable_end()) {
+        let (index, end, mut damaged) = (start.segment, self.get_checkable_end(), Vec::new());
+        let scanner = LogScanner::new(self.log.segments.clone(), start).with_durable_end(end);
+        for item in scanner.stop_at(end.min(LogOffset::from_segment(index + 1))) {
             match item? {
                 LogItem::Record(record) => (scan.record_progress)(record.encoded.len()),
                 LogItem::Damage(damage) => {

@@ -95,7 +95,11 @@ impl Ledger {
     pub(super) fn flush_repair_list(&self) -> Result<(), StorageError> {
         self.remove_completed_repairs()?;
         self.write_repair_list(|list| list.has_unstored_reports || list.has_unstored_removals)?;
-        self.tiers().archive.iter().try_for_each(|archive| archive.flush_damage_list())
+        let Some(archive) = &self.tiers().archive else { return Ok(()) };
+        if !archive.damaged_files.lock().is_empty() {
+            self.remove_saved_verifications()?;
+        }
+        archive.flush_damage_list()
     }
 
     /// Unlists the blocks and pages that are no longer queued, and removes the file once nothing awaits repair.
@@ -126,7 +130,8 @@ impl Ledger {
         let path = self.tiers().get_path(FILE_NAME);
         let result = match repairs.is_empty() {
             true => file::remove_file(&path),
-            false => file::write_atomically(&path, &REPAIRS_FILE_KIND.encode(&repairs)),
+            false => (self.remove_saved_verifications())
+                .and_then(|()| file::write_atomically(&path, &REPAIRS_FILE_KIND.encode(&repairs))),
         };
         result.inspect_err(|_| self.repair_list.lock().has_unstored_reports = true)
     }

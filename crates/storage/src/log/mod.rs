@@ -12,6 +12,7 @@ mod record;
 mod salvage;
 mod segment;
 mod trailer;
+mod write_priority;
 mod writer;
 
 use std::sync::Arc;
@@ -30,6 +31,7 @@ pub(crate) use record::{MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RecordContent, lo
 pub use salvage::DamagedBlock;
 pub(crate) use salvage::list_segment_byte_errors;
 pub(crate) use segment::{LogId, SegmentDirectory};
+pub(crate) use write_priority::WriteWatch;
 pub use writer::LogWriter;
 
 use crate::file::{DirectoryLock, PAGE_BYTES};

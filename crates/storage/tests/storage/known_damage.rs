@@ -353,3 +353,80 @@ fn a_verification_reads_only_new_segments_until_the_node_finds_damage() {
     });
     assert!(run_pass(&node) > full_bytes);
 }
+
+/// Returns the bytes that the verification with nonce 0 reads after a start.
+fn verify_after_restart(directory: &Path) -> u64 {
+    let node = TestNode::open(directory, build_options());
+    let verifier = nuvale_storage::CopyVerifier::new(node.storage.ledger.clone());
+    let poll_pass = || verifier.poll_challenge(nuvale_types::Digest::ZERO, 0).unwrap();
+    wait_until("the pass ends", || poll_pass().is_finished);
+    poll_pass().verified_bytes
+}
+
+#[test]
+fn a_verification_resumes_after_a_restart_for_the_files_that_are_unchanged() {
+    let (history, directory) = (History::with_blocks(400), tempdir().unwrap());
+    history.write_to(directory.path(), history.commits.len());
+    let full_bytes = verify_after_restart(directory.path());
+    let resumed_bytes = verify_after_restart(directory.path());
+    assert!(resumed_bytes < full_bytes / 8, "{resumed_bytes} of {full_bytes}");
+    // A restored backup has the saved list, and other files.
+    assert_eq!(verify_after_restart(copy_directory(directory.path()).path()), full_bytes);
+
+    // A segment is overwritten while the node is stopped.
+    let path = get_segment_path(directory.path(), 1);
+    let original = fs::read(&path).unwrap();
+    fs::write(&path, &original).unwrap();
+    assert!(verify_after_restart(directory.path()) > resumed_bytes + 60_000);
+
+    flip_bit(&path, 30_000);
+    let node = TestNode::open(directory.path(), build_options());
+    read_all_leaves(&node.storage.ledger)
+        .and(node.storage.ledger.read_blocks(Epoch(0), Height(1), usize::MAX))
+        .unwrap_err();
+    repair_known_damage(directory.path(), &node, &history);
+    drop(node);
+    assert!(verify_after_restart(directory.path()) > full_bytes * 9 / 10);
+}
+
+#[test]
+fn a_verification_of_samples_reads_no_segment_and_satisfies_no_full_one() {
+    let (history, directory) = (History::with_blocks(400), tempdir().unwrap());
+    history.write_to(directory.path(), history.commits.len());
+    let node = TestNode::open(directory.path(), build_options());
+    let verifier = nuvale_storage::CopyVerifier::new(node.storage.ledger.clone());
+    let (nonce, size) = (nuvale_types::Digest::ZERO, node.get_size());
+    wait_until("the samples are read", || verifier.poll_samples(nonce, size).unwrap().is_finished);
+    assert!(verifier.poll_samples(nonce, size).unwrap().verified_bytes < 10_000);
+    wait_until("the copy is read", || verifier.poll_challenge(nonce, size).unwrap().is_finished);
+    assert!(verifier.poll_challenge(nonce, size).unwrap().verified_bytes > 500_000);
+}
+
+#[test]
+fn a_scan_of_the_tail_also_reads_missing_segments_and_recorded_damage() {
+    let (history, directory) = (History::with_blocks(600), tempdir().unwrap());
+    history.write_to(directory.path(), history.commits.len());
+    let blocks = find_records(directory.path(), RecordKind::Block);
+    let scan_holdings = |node: &TestNode, max_tail_bytes| {
+        let read_bytes = std::cell::Cell::new(0);
+        let record_progress = &|byte_count| read_bytes.set(read_bytes.get() + byte_count);
+        let scan =
+            nuvale_storage::HistoryScan { reads_archive: true, max_tail_bytes, record_progress };
+        (node.storage.ledger.scan_holdings(scan).list_unreadable_blocks(), read_bytes.get())
+    };
+    let node = TestNode::open(directory.path(), build_options());
+    let (unreadable, read_bytes) = scan_holdings(&node, 100_000);
+    assert!(unreadable.is_empty() && (90_000..110_000).contains(&read_bytes), "{read_bytes}");
+
+    // The second has no recorded damage, and follows a segment with some. The last is in the tail.
+    let next = blocks.iter().find(|it| it.extent.offset.segment > blocks[9].extent.offset.segment);
+    [&blocks[9], next.unwrap(), &blocks[590]]
+        .iter()
+        .for_each(|it| damage_record(directory.path(), it));
+    node.storage.ledger.read_blocks(Epoch(0), Height(10), 0).unwrap_err();
+    fs::remove_file(get_segment_path(directory.path(), 6)).unwrap();
+    let ((unreadable, read_bytes), (expected, all_bytes)) =
+        (scan_holdings(&node, 100_000), scan_holdings(&node, u64::MAX));
+    assert_eq!((unreadable.len(), &unreadable), (4, &expected));
+    assert!(read_bytes < all_bytes / 2, "{read_bytes} of {all_bytes}");
+}

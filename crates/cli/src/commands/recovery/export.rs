@@ -23,6 +23,8 @@ use crate::output::{print_progress, start_progress_counter};
 
 /// The most batch bytes in a report's committed blocks.
 const MAX_COMMITTED_BYTES: usize = 64 << 20;
+/// The newest bytes of the history that are read without `--verify-history`. Nothing may have read them yet.
+const TAIL_BYTES: u64 = 64 << 20;
 
 #[derive(clap::Args)]
 pub struct ExportArguments {
@@ -37,16 +39,21 @@ pub struct ExportArguments {
     /// Do not read the segments that only the archive has. The report then lists their positions as missing
     #[arg(long)]
     skip_archive: bool,
+    /// Read the whole history, instead of its end and the damage that the node has recorded. Use it before
+    /// `declare-loss`, and not while appends are stopped
+    #[arg(long)]
+    verify_history: bool,
 }
 
 pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
-    let ExportArguments { location, output, enclave_socket, skip_archive } = arguments;
+    let ExportArguments { location, output, enclave_socket, skip_archive, verify_history } =
+        arguments;
     let (directory, node_id) = (location.get_directory(), location.node_id);
     let genesis = read_cluster_file(directory.get_cluster_file()).or_usage_error()?;
     let host_key = read_key_file(directory.get_host_key_file(node_id)).or_usage_error()?;
     if !skip_archive {
         print_progress(format_args!(
-            "reading the whole history of node {node_id}; an unreachable archive delays that by \
+            "reading the log of node {node_id}; an unreachable archive delays that by \
              minutes, unless you pass --skip-archive"
         ));
     }
@@ -71,7 +78,9 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
         .or_usage_error()?;
     let committed_blocks = read_last_committed_blocks(&ledger, &recovered.state);
     let committed_count = committed_blocks.len();
-    let missing_history = scan_history(&ledger, &recovered.state, node_id, !skip_archive);
+    let max_tail_bytes = if *verify_history { u64::MAX } else { TAIL_BYTES };
+    let scan = HistoryScan { reads_archive: !skip_archive, max_tail_bytes, ..Default::default() };
+    let missing_history = scan_history(&ledger, &recovered.state, node_id, scan);
     let (report, cause) = build_report(Survivor {
         node_id,
         host_key: host_key.public_key(),
@@ -123,11 +132,11 @@ fn scan_history(
     ledger: &Ledger,
     state: &CommittedState,
     node_id: NodeId,
-    reads_archive: bool,
+    scan: HistoryScan<'_>,
 ) -> HistoryReport {
     let progress = start_progress_counter("bytes of history read");
     let record_progress = &|byte_count| progress.inc(byte_count as u64);
-    let holdings = ledger.scan_holdings(HistoryScan { reads_archive, record_progress });
+    let holdings = ledger.scan_holdings(HistoryScan { record_progress, ..scan });
     progress.finish_and_clear();
     let [local_count, archived_count] =
         [Holding::Local, Holding::Archived].map(|holding| holdings.count_entries(holding));
