@@ -15,7 +15,7 @@ use nuvale_execution::{Commit, LogRecord};
 use nuvale_storage::{LogReader, StorageOptions};
 use nuvale_types::fixtures::{
     build_configuration, derive_auditor_key, derive_enclave_key, derive_host_key,
-    derive_member_key, sign_configuration_record, sign_submission,
+    derive_member_key, derive_operator_key, sign_configuration_record, sign_submission,
 };
 use nuvale_types::{
     AuditorId, Committee, Configuration, ControlRecord, MemberId, NodeId, StreamHead, StreamId,
@@ -46,6 +46,12 @@ struct Arguments {
     /// How many nodes get the ledger. Each needs its own copy of the index.
     #[arg(long, default_value_t = 1)]
     copy_count: u16,
+    /// Each has one entry, at the start of the ledger. At most 1,014.
+    #[arg(long, default_value_t = 0)]
+    idle_streams_per_member: u32,
+    /// The epochs at the end of the ledger, each of which gives one member another second key.
+    #[arg(long, default_value_t = 1)]
+    epoch_count: u32,
 }
 
 fn main() -> Result<()> {
@@ -82,6 +88,12 @@ fn write_cluster(directory: &ClusterDirectory, base_port: u16) -> Result<Configu
     for member in &configuration.members {
         write_key_file(directory.get_member_key_file(member.id), &derive_member_key(member.id))?;
     }
+    for operator in &configuration.operators {
+        write_key_file(
+            directory.get_operator_key_file(operator.id),
+            &derive_operator_key(operator.id),
+        )?;
+    }
     write_key_file(directory.get_auditor_key_file(), &derive_auditor_key(AuditorId(0)))?;
     write_cluster_file(directory.get_cluster_file(), &configuration)?;
     Ok(configuration)
@@ -94,6 +106,17 @@ fn sign_submissions(
     genesis: &Committee,
     sender: &mpsc::SyncSender<Submission>,
 ) -> Result<()> {
+    for index in 0..arguments.idle_streams_per_member {
+        let sign_first_entry = |member_index| {
+            let stream =
+                StreamKey { member_id: MemberId(member_index), stream_id: StreamId(1000 + index) };
+            sign_submission(genesis, stream, StreamHead::EMPTY, &["first"])
+        };
+        let round: Vec<_> = (0..MEMBER_COUNT).into_par_iter().map(sign_first_entry).collect();
+        for submission in round {
+            sender.send(submission)?;
+        }
+    }
     let sign_submission = |(index, head): (usize, &mut StreamHead)| {
         let member_id = MemberId(index as u32 % MEMBER_COUNT);
         let stream = StreamKey { member_id, stream_id: StreamId(index as u32 / MEMBER_COUNT) };
@@ -131,9 +154,16 @@ fn build_commits(
         let batches = batches.map(|batch| builder.build_batch(batch.to_vec(), Vec::new()));
         sender.send(builder.commit_batches(batches.collect()))?;
     }
-    let record = sign_configuration_record(genesis, genesis.configuration().clone());
-    let batch = builder.build_batch(Vec::new(), vec![ControlRecord::Configuration(record.into())]);
-    Ok(sender.send(builder.commit_batches(vec![batch]))?)
+    for index in 0..arguments.epoch_count {
+        let committee = builder.state.committee().clone();
+        let mut next = committee.configuration().clone();
+        let key = derive_member_key(MemberId(MEMBER_COUNT + index)).public_key();
+        next.members[(index % MEMBER_COUNT) as usize].second_key = Some(key);
+        let record =
+            ControlRecord::Configuration(sign_configuration_record(&committee, next).into());
+        sender.send(builder.commit_batches(vec![builder.build_batch(Vec::new(), vec![record])]))?;
+    }
+    Ok(())
 }
 
 /// As under load, each block is committed by a later block's justification.
@@ -144,8 +174,10 @@ fn write_commits(path: &Path, genesis: &Committee, commits: mpsc::Receiver<Commi
     let options = StorageOptions { scrub_bytes_per_second: Some(0), ..Default::default() };
     let mut storage = nuvale_storage::open(path, genesis.clone(), options, on_durable)?;
     let mut durable_count = 0;
-    for (record_count, commit) in (0..).zip(commits) {
-        while durable_count + MAX_PENDING_RECORDS < record_count {
+    let mut record_count = 0;
+    for commit in commits {
+        record_count += 1 + u64::from(commit.ends_epoch());
+        while durable_count + MAX_PENDING_RECORDS < record_count - 1 {
             durable_count = durable_counts.recv()??;
         }
         storage.log.append(vec![LogRecord::Block(commit.blocks[0].full_block.clone())]);

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use nuvale_types::encoding::{decode_prefix, encode};
+use nuvale_types::encoding::{decode_prefix, encode, encode_into};
 use nuvale_types::merkle::Frontier;
 use nuvale_types::{
-    BlockRef, Certificate, Committee, Epoch, EpochChain, EpochProof, Height, MemberId, StreamHead,
-    StreamKey, VerifiedCertificate, VerifyError,
+    BlockRef, Certificate, Committee, Epoch, EpochChain, EpochProof, Height, MemberId, ProofOrigin,
+    StreamHead, StreamKey, VerifiedCertificate, VerifyError,
 };
 
 use crate::{CloseState, ExecutedBlock, Execution, StreamMap};
@@ -108,10 +108,9 @@ pub struct CommittedState {
     pub(crate) close_state: CloseState,
 }
 
-/// [`CloseState::encode_suffix`] follows it.
+/// [`EpochChain::encode_proofs`] precedes it, and [`CloseState::encode_suffix`] follows it.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct EncodedState {
-    epoch_proofs: Vec<Arc<EpochProof>>,
     certificate: Option<Arc<Certificate>>,
     frontier: Frontier,
     heads: StreamTable,
@@ -139,12 +138,10 @@ impl CommittedState {
         heads: Vec<(StreamKey, StreamHead)>,
         close_state: CloseState,
     ) -> Result<Self, VerifyError> {
-        let genesis = Committee::clone(epochs.get_committee(Epoch(0))?);
-        let proofs = epochs.proofs().iter().take(epoch.0 as usize).cloned().collect();
-        let heads = heads.into_iter().collect();
-        let state = EncodedState { epoch_proofs: Vec::new(), certificate: None, frontier, heads };
-        let state = Self::decode_with_tip(genesis, proofs, &encode(&state), Some(tip))?;
-        Ok(Self { close_state, ..state })
+        epochs.get_committee(epoch)?;
+        let state =
+            EncodedState { certificate: None, frontier, heads: heads.into_iter().collect() };
+        Self::from_encoded(epochs.truncate_after(epoch), state, close_state, Some(tip))
     }
 
     pub fn epochs(&self) -> &EpochChain {
@@ -276,55 +273,59 @@ impl CommittedState {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        self.encode_with_proofs(self.epochs.proofs())
+        self.encode_after(self.epochs.encode_proofs())
     }
 
-    /// Has only `epoch_proofs`, so [`CommittedState::decode_with_tip`] needs the earlier ones.
-    pub fn encode_with_proofs(&self, epoch_proofs: &[Arc<EpochProof>]) -> Vec<u8> {
-        let mut bytes = encode(&EncodedState {
-            epoch_proofs: epoch_proofs.to_vec(),
-            certificate: self
-                .certificate
-                .as_ref()
-                .map(|certificate| certificate.as_shared().clone()),
-            frontier: self.frontier.clone(),
-            heads: self.streams.clone(),
-        });
+    /// Has no epoch proof, so [`CommittedState::decode_with_tip`] needs all epochs.
+    pub fn encode_without_proofs(&self) -> Vec<u8> {
+        self.encode_after(encode(&Vec::<EpochProof>::new()))
+    }
+
+    fn encode_after(&self, mut bytes: Vec<u8>) -> Vec<u8> {
+        let certificate = self.certificate.as_ref().map(|it| it.as_shared().clone());
+        let (frontier, heads) = (self.frontier.clone(), self.streams.clone());
+        encode_into(&mut bytes, &EncodedState { certificate, frontier, heads });
         bytes.extend(self.close_state.encode_suffix());
         bytes
     }
 
     /// The inverse of [`CommittedState::encode`]. Verifies the epoch proofs and the certificate.
     pub fn decode(genesis: Committee, bytes: &[u8]) -> Result<Self, VerifyError> {
-        Self::decode_with_tip(genesis, Vec::new(), bytes, None)
+        Self::decode_with_tip(
+            EpochChain::from_committee(genesis),
+            ProofOrigin::Untrusted,
+            bytes,
+            None,
+        )
     }
 
     /// Without a certificate of its epoch, the state's tip is `tip`, or else the genesis block.
-    /// `earlier_proofs` precede the epoch proofs in `bytes`.
+    /// The epoch proofs in `bytes` follow `epochs`.
     pub fn decode_with_tip(
-        genesis: Committee,
-        earlier_proofs: Vec<Arc<EpochProof>>,
+        mut epochs: EpochChain,
+        origin: ProofOrigin<'_>,
         mut bytes: &[u8],
         tip: Option<BlockRef>,
     ) -> Result<Self, VerifyError> {
-        let encoded: EncodedState = decode_prefix(&mut bytes)?;
-        let mut state =
-            Self { close_state: CloseState::decode_suffix(bytes)?, ..Self::new(genesis) };
-        for proof in earlier_proofs.into_iter().chain(encoded.epoch_proofs) {
-            state.epochs.extend(proof)?;
-        }
-        state.tip = tip.unwrap_or(state.committee().genesis_block());
-        if let Some(certificate) = encoded.certificate {
-            let certificate = state.epochs.verify_certificate(Arc::unwrap_or_clone(certificate))?;
-            if certificate.header.epoch == state.committee().epoch() {
-                state.tip = certificate.committed_block();
-            }
-            state.certificate = Some(certificate);
-        }
-        if encoded.frontier.compute_checkpoint() != state.tip.checkpoint {
+        epochs.decode_proofs(&mut bytes, origin)?;
+        let encoded = decode_prefix(&mut bytes)?;
+        Self::from_encoded(epochs, encoded, CloseState::decode_suffix(bytes)?, tip)
+    }
+
+    fn from_encoded(
+        epochs: EpochChain,
+        EncodedState { certificate, frontier, heads }: EncodedState,
+        close_state: CloseState,
+        tip: Option<BlockRef>,
+    ) -> Result<Self, VerifyError> {
+        let certificate = certificate.map(|it| epochs.verify_certificate(Arc::unwrap_or_clone(it)));
+        let (certificate, committee) = (certificate.transpose()?, epochs.current());
+        let current = certificate.as_ref().filter(|it| it.header.epoch == committee.epoch());
+        let tip =
+            current.map(|it| it.committed_block()).or(tip).unwrap_or(committee.genesis_block());
+        if frontier.compute_checkpoint() != tip.checkpoint {
             return Err(VerifyError::InvalidProof("the frontier does not match the certificate"));
         }
-        (state.frontier, state.streams) = (encoded.frontier, encoded.heads);
-        Ok(state)
+        Ok(Self { epochs, certificate, tip, frontier, streams: heads, close_state })
     }
 }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::encoding::{decode, decode_prefix, encode, encode_into};
-use nuvale_types::{Block, BlockRef, Committee, Digest, Domain, Epoch, Height, VerifyError};
+use nuvale_types::{
+    Block, BlockRef, Committee, Digest, Domain, Epoch, EpochChain, Height, ProofOrigin, VerifyError,
+};
 
 use crate::{
     CloseState, CommittedState, RECENT_BLOCK_COUNT, Recovered, StreamTable,
@@ -115,13 +117,28 @@ impl JoinSnapshot {
     /// Like [`JoinSnapshot::decode`], and accepts one of [`JoinSnapshot::from_state`], whose tip only the
     /// next block confirms.
     pub fn decode_for_history(genesis: Committee, bytes: &[u8]) -> Result<Self, VerifyError> {
+        Self::decode_from(EpochChain::from_committee(genesis), ProofOrigin::Untrusted, bytes)
+    }
+
+    /// Like [`JoinSnapshot::decode_for_history`], for a snapshot that this node has verified and stored. `known`
+    /// has any epochs of the ledger.
+    pub fn decode_stored(known: &EpochChain, bytes: &[u8]) -> Result<Self, VerifyError> {
+        Self::decode_from(known.truncate_after(Epoch(0)), ProofOrigin::Stored(known), bytes)
+    }
+
+    fn decode_from(
+        genesis: EpochChain,
+        origin: ProofOrigin<'_>,
+        bytes: &[u8],
+    ) -> Result<Self, VerifyError> {
         let mut remaining = bytes;
         let (state, blocks): (Vec<u8>, Vec<Arc<Block>>) = decode_prefix(&mut remaining)?;
         if !blocks.is_empty() || remaining.is_empty() {
-            return Self::decode(genesis, bytes);
+            return Self::decode_with_blocks(genesis, origin, &state, blocks)
+                .and_then(|it| decode::<()>(remaining).map(|()| it));
         }
         let tip: BlockRef = decode(remaining)?;
-        let state = CommittedState::decode_with_tip(genesis, Vec::new(), &state, Some(tip))?;
+        let state = CommittedState::decode_with_tip(genesis, origin, &state, Some(tip))?;
         if state.certificate().is_some() || tip.height == Height(0) || tip.height.0 > MAX_HEIGHT {
             return Err(VerifyError::InvalidBlock("a snapshot without blocks has an invalid tip"));
         }
@@ -132,8 +149,22 @@ impl JoinSnapshot {
     /// must compare that ID with one that it trusts.
     pub fn decode(genesis: Committee, bytes: &[u8]) -> Result<Self, VerifyError> {
         let (state, blocks): (Vec<u8>, Vec<Arc<Block>>) = decode(bytes)?;
+        Self::decode_with_blocks(
+            EpochChain::from_committee(genesis),
+            ProofOrigin::Untrusted,
+            &state,
+            blocks,
+        )
+    }
+
+    fn decode_with_blocks(
+        genesis: EpochChain,
+        origin: ProofOrigin<'_>,
+        state: &[u8],
+        blocks: Vec<Arc<Block>>,
+    ) -> Result<Self, VerifyError> {
         let tip = blocks.last().map(|block| block.header.compute_ref());
-        let state = CommittedState::decode_with_tip(genesis, Vec::new(), &state, tip)?;
+        let state = CommittedState::decode_with_tip(genesis, origin, state, tip)?;
         if state.certificate().is_some() || blocks.len() != count_blocks(&state) {
             return Err(VerifyError::InvalidBlock(
                 "a snapshot has other blocks than its last ones",

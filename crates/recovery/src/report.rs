@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_execution::{CommittedState, FullBlock, HistoryReport, Recovered};
 use nuvale_types::encoding::{decode, decode_prefix, encode, encode_into};
 use nuvale_types::{
-    Block, Committee, Domain, Epoch, EpochProof, Height, LedgerId, NodeId, PublicKey, Signature,
-    SigningKey, VerifyError,
+    Block, Committee, Domain, Epoch, EpochChain, EpochProof, Height, LedgerId, NodeId, ProofOrigin,
+    PublicKey, Signature, SigningKey, VerifyError,
 };
 
 /// Releases 0.4.0 to 0.7.0 started the report of a node that lacks history with one of these. The first
@@ -148,8 +148,13 @@ impl SurvivorReport {
         let tip = content.recent_blocks.last().map(|block| block.header.compute_ref());
         let state = &content.committed_state;
         let recovered = Recovered {
-            state: CommittedState::decode_with_tip(genesis.clone(), Vec::new(), state, tip)
-                .or_else(|_| CommittedState::decode(genesis.clone(), state))?,
+            state: CommittedState::decode_with_tip(
+                EpochChain::from_committee(genesis.clone()),
+                ProofOrigin::Untrusted,
+                state,
+                tip,
+            )
+            .or_else(|_| CommittedState::decode(genesis.clone(), state))?,
             recent_blocks: content.recent_blocks,
             uncommitted_blocks: content.full_blocks,
             last_votes: Default::default(),

@@ -25,7 +25,15 @@ impl FileKind {
     }
 
     pub fn encode(self, value: &impl BorshSerialize) -> Vec<u8> {
-        let mut bytes = encode(&(self.magic, self.version, value));
+        Self::append_checksum(encode(&(self.magic, self.version, value)))
+    }
+
+    /// For content that is encoded already.
+    pub fn encode_bytes(self, content: &[u8]) -> Vec<u8> {
+        Self::append_checksum([&encode(&(self.magic, self.version))[..], content].concat())
+    }
+
+    fn append_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
         let checksum = compute_checksum(&bytes);
         encode_into(&mut bytes, &checksum);
         bytes

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use nuvale_execution::{BlockKey, CommittedState, Recovered, Replay};
-use nuvale_types::{BlockRef, Epoch};
+use nuvale_types::BlockRef;
 
 use crate::archive::ArchiveWriter;
 use crate::file::{remove_file, write_atomically};
@@ -226,8 +226,8 @@ fn load_snapshot(
     segments: &SegmentDirectory,
     initial_state: &CommittedState,
 ) -> Result<Option<(Snapshot, StreamBase)>, StorageError> {
-    let genesis = initial_state.epochs().get_committee(Epoch(0)).expect("epoch 0 is known");
-    if let Some((mut snapshot, base)) = Snapshot::read(files, segments.log_id, genesis)? {
+    let epochs = initial_state.epochs();
+    if let Some((mut snapshot, base)) = Snapshot::read(files, segments.log_id, epochs)? {
         if snapshot.index.add_entry_ends(snapshot.state.frontier().size()) {
             files.clear_entry_ends(&snapshot.index)?;
         }
@@ -243,7 +243,7 @@ fn load_snapshot(
     Snapshot::remove(files)?;
     let segment_end = segments.tiers.get_archived_files().get_segment_end();
     let is_log_archived = |snapshot: &Snapshot| snapshot.log_end.segment < segment_end;
-    if let Some(snapshot) = Snapshot::find_archived(segments, genesis, is_log_archived)?
+    if let Some(snapshot) = Snapshot::find_archived(segments, epochs, is_log_archived)?
         && snapshot.is_confirmed_by_log(segments)?
         && files.truncate_to(&snapshot.index)?
     {
@@ -431,8 +431,8 @@ fn truncate_archived_log(
 ) -> Result<(), StorageError> {
     let offset = LogOffset::from_segment(index);
     tracing::error!(%offset, "ending the log before a damaged object, and moving the rest to damaged/");
-    let genesis = initial_state.epochs().get_committee(Epoch(0)).expect("epoch 0 is known");
-    let snapshot = Snapshot::find_archived(segments, genesis, |it| it.log_end.segment < index)?;
+    let epochs = initial_state.epochs();
+    let snapshot = Snapshot::find_archived(segments, epochs, |it| it.log_end.segment < index)?;
     Snapshot::remove(files)?;
     files.remove_local_tables()?;
     writer.truncate_manifest(index, snapshot.as_ref())?;

@@ -3,11 +3,10 @@
 mod stream_base;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_execution::{Commit, CommittedState, LoggedVotes, StreamTable};
-use nuvale_types::{Committee, EpochProof, Height, StreamKey};
+use nuvale_types::{Epoch, EpochChain, Height, ProofOrigin, StreamKey};
 
 use self::stream_base::BaseId;
 pub(crate) use self::stream_base::StreamBase;
@@ -23,7 +22,8 @@ const PARTIAL_SNAPSHOT_FILE_KIND: FileKind = FileKind::new(b"NUVALSN3", 1);
 /// Of versions up to 0.2.0. They archived a snapshot before the segments that it describes, so after
 /// a restore it may describe a lost log. Only a local one is used.
 const EARLIER_SNAPSHOT_FILE_KIND: FileKind = FileKind::new(b"NUVALSNP", 1);
-const EPOCHS_FILE_KIND: FileKind = FileKind::new(b"NUVALEPO", 1);
+/// Version 2 may have the compact form of the proofs.
+const EPOCHS_FILE_KIND: FileKind = FileKind::new(b"NUVALEPO", 2);
 const EPOCHS_FILE_NAME: &str = "epochs";
 /// The archive has one snapshot for this many segments, which bounds the rebuild of an index page.
 pub(crate) const SEGMENTS_PER_SNAPSHOT: u32 = 16;
@@ -91,7 +91,7 @@ impl Snapshot {
     pub fn read(
         files: &IndexFiles,
         log_id: LogId,
-        genesis: &Committee,
+        known_epochs: &EpochChain,
     ) -> Result<Option<(Self, StreamBase)>, StorageError> {
         let path = get_path(files);
         let bytes = read_optional_file(&path)?;
@@ -107,16 +107,22 @@ impl Snapshot {
         };
         let Some((snapshot, base)) = decoded else { return Ok(None) };
         let path = files.directory.join(EPOCHS_FILE_NAME);
-        let mut proofs: Vec<_> =
-            EPOCHS_FILE_KIND.decode(&read_optional_file(&path)?, &path)?.unwrap_or_default();
-        proofs.truncate(snapshot.index.get_epoch().0 as usize);
-        Ok(snapshot.decode_state(genesis, proofs, &base).zip(Some(base)))
+        let (bytes, mut epochs) =
+            (read_optional_file(&path)?, known_epochs.truncate_after(Epoch(0)));
+        // A snapshot of the earlier kind has its proofs. The file may have more than this one needs.
+        if let Some((_, mut content)) = EPOCHS_FILE_KIND.decode_any_version(&bytes, &path)?
+            && snapshot.state.starts_with(&0u32.to_le_bytes())
+        {
+            epochs.decode_proofs(&mut content, ProofOrigin::Stored(known_epochs)).ok();
+        }
+        let epochs = epochs.truncate_after(snapshot.index.get_epoch());
+        Ok(snapshot.decode_state(epochs, known_epochs, &base).zip(Some(base)))
     }
 
     /// The newest usable snapshot in the archive that `is_early_enough`, a monotonic predicate.
     pub fn find_archived(
         segments: &SegmentDirectory,
-        genesis: &Committee,
+        known_epochs: &EpochChain,
         is_early_enough: impl Fn(&Self) -> bool,
     ) -> Result<Option<Self>, StorageError> {
         let Some(archive) = &segments.tiers.archive else { return Ok(None) };
@@ -140,7 +146,13 @@ impl Snapshot {
             for index in (middle..indexes.end).filter(|it| files.contains(FileId::Snapshot(*it))) {
                 let snapshot = read_snapshot(FileId::Snapshot(index))?;
                 found = snapshot
-                    .and_then(|it| it.decode_state(genesis, Vec::new(), &StreamBase::default()))
+                    .and_then(|it| {
+                        it.decode_state(
+                            known_epochs.truncate_after(Epoch(0)),
+                            known_epochs,
+                            &StreamBase::default(),
+                        )
+                    })
                     .zip(Some(index));
                 if found.is_some() {
                     break;
@@ -192,12 +204,16 @@ impl Snapshot {
 
     /// With the epoch proofs, for the archive.
     pub fn encode(&self, log_id: LogId) -> Vec<u8> {
-        let encoded = self.encode_changes(&StreamBase::default(), self.state.epochs().proofs());
+        let encoded = self.encode_changes(&StreamBase::default(), CommittedState::encode);
         SNAPSHOT_FILE_KIND.encode(&(log_id, encoded))
     }
 
-    /// Has only `proofs`, and the streams that differ from `base`.
-    fn encode_changes(&self, base: &StreamBase, proofs: &[Arc<EpochProof>]) -> EncodedSnapshot {
+    /// Has only the streams that differ from `base`.
+    fn encode_changes(
+        &self,
+        base: &StreamBase,
+        encode_state: fn(&CommittedState) -> Vec<u8>,
+    ) -> EncodedSnapshot {
         let changes = Vec::from_iter(self.index.streams.iter_changes(&base.streams));
         let heads = changes.iter().map(|(key, stream)| (*key, stream.head)).collect();
         let chains = changes.iter().map(|(key, stream)| (*key, stream.chain.clone())).collect();
@@ -206,7 +222,7 @@ impl Snapshot {
             log_end: self.log_end,
             last_votes: self.last_votes.clone(),
             index: self.index.with_streams(chains),
-            state: self.state.clone().with_streams(heads).encode_with_proofs(proofs),
+            state: encode_state(&self.state.clone().with_streams(heads)),
         }
     }
 
@@ -236,12 +252,18 @@ impl EncodedSnapshot {
 
     fn decode_state(
         self,
-        genesis: &Committee,
-        proofs: Vec<Arc<EpochProof>>,
+        earlier_epochs: EpochChain,
+        known_epochs: &EpochChain,
         base: &StreamBase,
     ) -> Option<Snapshot> {
         let Self { replay_offset, log_end, last_votes, mut index, state } = self;
-        let state = CommittedState::decode_with_tip(genesis.clone(), proofs, &state, None).ok()?;
+        let state = CommittedState::decode_with_tip(
+            earlier_epochs,
+            ProofOrigin::Stored(known_epochs),
+            &state,
+            None,
+        )
+        .ok()?;
         let changes = std::mem::take(&mut index.streams).into_iter().map(|(key, chain)| {
             (key, IndexedStream { head: state.streams().get_head(key), chain })
         });
@@ -280,11 +302,14 @@ impl SnapshotWriter {
         let proofs = snapshot.state.epochs().proofs();
         if proofs.len() != self.written_proof_count {
             let path = files.directory.join(EPOCHS_FILE_NAME);
-            file::write_atomically(&path, &EPOCHS_FILE_KIND.encode(&proofs))?;
+            file::write_atomically(
+                &path,
+                &EPOCHS_FILE_KIND.encode_bytes(&snapshot.state.epochs().encode_compact_proofs()),
+            )?;
             self.written_proof_count = proofs.len();
         }
         let base = self.base.prepare_next(files, &snapshot.index.streams)?;
-        let encoded = snapshot.encode_changes(&base, &[]);
+        let encoded = snapshot.encode_changes(&base, CommittedState::encode_without_proofs);
         let bytes = match base.id {
             Some(id) => PARTIAL_SNAPSHOT_FILE_KIND.encode(&(self.log_id, encoded, id)),
             None => SNAPSHOT_FILE_KIND.encode(&(self.log_id, encoded)),

@@ -1,14 +1,15 @@
 //! A validated configuration together with its position in the ledger's history.
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
+use std::ops::Deref;
+use std::sync::{Arc, OnceLock};
 
 use crate::votes::check_order;
 use crate::{
     BlockRef, CertifierSpan, Checkpoint, ClientRole, CommitRule, Configuration, ConfigurationError,
-    Digest, Domain, Epoch, FormatVersion, Height, LedgerId, Member, MemberId, NodeId, NodeIdentity,
-    NodeSignature, OperatorId, OperatorSignature, PublicKey, Quorums, SignatureBatch, Statement,
-    VerifyError, View,
+    ConfigurationRecord, Digest, Domain, Epoch, FormatVersion, Height, LedgerId, Member, MemberId,
+    NodeId, NodeIdentity, NodeSignature, OperatorId, OperatorSignature, PublicKey, Quorums,
+    SignatureBatch, Statement, VerifyError, View,
 };
 
 /// Everything that is needed to verify the signatures of one epoch.
@@ -16,7 +17,7 @@ use crate::{
 pub struct Committee {
     ledger_id: LedgerId,
     epoch: Epoch,
-    configuration: Configuration,
+    configuration: SharedConfiguration,
     configuration_digest: Digest,
     genesis_block: BlockRef,
     quorums: Quorums,
@@ -25,6 +26,24 @@ pub struct Committee {
     follows_recovery: bool,
     /// Built at the first lookup, which most ended epochs never get.
     clients: OnceLock<ClientIndex>,
+}
+
+/// A node keeps every epoch's record, so its committee has no second copy of the configuration.
+#[derive(Clone, Debug)]
+enum SharedConfiguration {
+    Genesis(Arc<Configuration>),
+    Record(Arc<ConfigurationRecord>),
+}
+
+impl Deref for SharedConfiguration {
+    type Target = Configuration;
+
+    fn deref(&self) -> &Configuration {
+        match self {
+            Self::Genesis(configuration) => configuration,
+            Self::Record(record) => &record.change.configuration,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -40,14 +59,22 @@ impl Committee {
     pub fn from_genesis(configuration: Configuration) -> Result<Self, ConfigurationError> {
         configuration.validate()?;
         let ledger_id = configuration.compute_digest();
+        let configuration = SharedConfiguration::Genesis(configuration.into());
         Ok(Self::new(ledger_id, Epoch(0), configuration, Checkpoint::empty(), None))
     }
 
+    /// Of the epoch that the valid `record` starts at `checkpoint`.
+    pub(crate) fn from_record(record: Arc<ConfigurationRecord>, checkpoint: Checkpoint) -> Self {
+        let (ledger_id, epoch, span) =
+            (record.change.ledger_id, record.change.epoch, record.change.certifiers);
+        Self::new(ledger_id, epoch, SharedConfiguration::Record(record), checkpoint, span)
+    }
+
     /// `configuration` must be valid. `previous_span` is that of the change that starts the epoch.
-    pub(crate) fn new(
+    fn new(
         ledger_id: LedgerId,
         epoch: Epoch,
-        configuration: Configuration,
+        configuration: SharedConfiguration,
         checkpoint: Checkpoint,
         previous_span: Option<CertifierSpan>,
     ) -> Self {
@@ -97,7 +124,7 @@ impl Committee {
 
     fn get_clients(&self) -> &ClientIndex {
         self.clients.get_or_init(|| {
-            let Configuration { members, .. } = &self.configuration;
+            let Configuration { members, .. } = &*self.configuration;
             let keys = self.configuration.iter_clients();
             let mut roles = BTreeMap::from_iter(keys.map(|(role, key)| (*key.as_bytes(), role)));
             for key in members.iter().flat_map(|member| &member.suspended_keys) {

@@ -192,7 +192,7 @@ impl ConfigurationRecord {
 
     /// C2: verifies that the record is the last leaf of `checkpoint`, where the next epoch starts.
     pub(crate) fn derive_next_committee(
-        &self,
+        self: &Arc<Self>,
         committee: &Committee,
         inclusion_proof: &[Digest],
         checkpoint: Checkpoint,
@@ -206,9 +206,7 @@ impl ConfigurationRecord {
             inclusion_proof,
             checkpoint,
         )?;
-        let ConfigurationChange { ledger_id, epoch, configuration, certifiers, .. } =
-            self.change.clone();
-        Ok(Committee::new(ledger_id, epoch, configuration, checkpoint, certifiers))
+        Ok(Committee::from_record(self.clone(), checkpoint))
     }
 }
 

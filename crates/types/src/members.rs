@@ -146,6 +146,12 @@ impl MemberList {
         self.0.members.iter().map(Arc::as_ref)
     }
 
+    /// `checkpoint` must be that of `members`.
+    pub(crate) fn from_stored(members: Vec<Arc<Member>>, checkpoint: Option<Checkpoint>) -> Self {
+        let checkpoint = checkpoint.map_or_else(OnceLock::new, OnceLock::from);
+        Self(Arc::new(ListContent { members, checkpoint, summary: None }))
+    }
+
     /// The members as lists share them.
     pub fn as_shared(&self) -> &[Arc<Member>] {
         &self.0.members

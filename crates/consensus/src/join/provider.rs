@@ -67,8 +67,10 @@ impl SnapshotProvider {
         if recorder.state().tip().checkpoint.size < min_size {
             return SnapshotReply::Attestation { ids: Vec::new(), epoch_proofs: Vec::new() };
         }
-        let proofs = recorder.state().epochs().proofs().iter().skip(known_epoch.0 as usize);
-        let epoch_proofs = proofs.take(MAX_EPOCH_PROOFS).cloned().collect();
+        // C12: the joining node needs only the newest committee, and the snapshot has the others.
+        let epochs = recorder.state().epochs();
+        let mut epoch_proofs = epochs.list_required_proofs(known_epoch, epochs.current().epoch());
+        epoch_proofs.truncate(MAX_EPOCH_PROOFS);
         if now >= self.refresh_at + MAX_REFRESH_GAP {
             self.attested.clear();
             recorder.stop_capturing();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use nuvale_api::framing::{FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL};
 use nuvale_api::tls::build_server_config;
-use nuvale_types::{Epoch, PublicKey, SigningKey};
+use nuvale_types::{PublicKey, SigningKey};
 use rustls::ServerConfig;
 use rustls::server::ClientHello;
 use tokio_rustls::server::TlsStream;
@@ -79,10 +79,7 @@ fn is_framed_protocol(protocol: &[u8]) -> bool {
 }
 
 fn was_client_key(served: &ServedLedger, key: &PublicKey) -> bool {
-    let (epochs, current_epoch) =
-        (served.ledger.get_epochs(), served.membership.get_committee().epoch());
-    let mut committees = (0..current_epoch.0).flat_map(|epoch| epochs.get_committee(Epoch(epoch)));
-    committees.any(|committee| committee.find_role(key).is_some())
+    served.ledger.get_epochs().contains_client_key(key)
 }
 
 async fn refuse_calls(stream: TlsStream<BufferedSocket>) -> Result<(), h2::Error> {

@@ -74,7 +74,8 @@ impl SignedLosses {
     /// Writes nothing. An unusable file is only reported, because peers send its content again.
     pub fn load_files(cluster_file: &Path, data_directory: &Path, epochs: &EpochChain) -> Self {
         let mut ranges = LostRanges::default();
-        for epoch in (0..epochs.current().epoch().0).map(Epoch) {
+        let headers = epochs.proofs().iter().map(|proof| &proof.certificate.header);
+        for epoch in headers.filter(|header| header.is_recovery()).map(|header| header.epoch) {
             let received_file = data_directory.join(format!("recovery-{epoch}.loss.json"));
             let paths = [get_accepted_loss_file(cluster_file, epoch), received_file];
             for path in paths.iter().filter(|path| !matches!(check_exists(path), Ok(false))) {

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use nuvale_execution::{CommittedState, JoinSnapshot, RECENT_BLOCK_COUNT, Replay};
-use nuvale_types::Committee;
+use nuvale_types::{Committee, EpochChain};
 
 use crate::archive::Manifest;
 use crate::envelope::FileKind;
@@ -57,12 +57,12 @@ pub(super) fn load_join_snapshots(
     data_directory: &Path,
     genesis: &Committee,
 ) -> Result<Vec<(LogPart, JoinSnapshot)>, StorageError> {
-    let mut snapshots = Vec::new();
+    let (mut snapshots, mut epochs) = (Vec::new(), EpochChain::from_committee(genesis.clone()));
     // J7: whether the previous part continues the snapshot of a loss, from which no node votes.
     let mut follows_loss = false;
     for part in LogPart::list_joined(data_directory)? {
         let get_path = |name: &str| part.get_path(data_directory, name);
-        let snapshot = match read_join_snapshot(data_directory, part, genesis)? {
+        let snapshot = match read_join_snapshot(data_directory, part, &epochs)? {
             Some(snapshot) => {
                 follows_loss = part.is_inserted();
                 snapshot
@@ -77,6 +77,7 @@ pub(super) fn load_join_snapshots(
             None => continue,
         };
         write_join_snapshot(data_directory, part, &snapshot)?;
+        epochs = snapshot.state().epochs().clone();
         snapshots.push((part, snapshot));
     }
     Ok(snapshots)
@@ -100,15 +101,12 @@ fn read_snapshot_file(path: &Path) -> Result<Option<Vec<u8>>, StorageError> {
 pub(super) fn read_join_snapshot(
     data_directory: &Path,
     part: LogPart,
-    genesis: &Committee,
+    known_epochs: &EpochChain,
 ) -> Result<Option<JoinSnapshot>, StorageError> {
-    let decode_snapshot = match part {
-        LogPart::Inserted { .. } => JoinSnapshot::decode_for_history,
-        _ => JoinSnapshot::decode,
-    };
     for path in &list_snapshot_paths(data_directory, part) {
         if let Some(encoded) = read_snapshot_file(path)?
-            && let Ok(snapshot) = decode_snapshot(genesis.clone(), &encoded)
+            && let Ok(snapshot) = JoinSnapshot::decode_stored(known_epochs, &encoded)
+            && (part.is_inserted() || snapshot.has_recent_blocks())
         {
             return Ok(Some(snapshot));
         }

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use nuvale_execution::{
     BlockKey, JoinSnapshot, LogRecord, LostRange, MAX_LOSS_BYTES, SignedLoss, get_next_key,
 };
+use nuvale_types::EpochChain;
 use nuvale_types::encoding::decode;
-use nuvale_types::{Epoch, EpochChain};
 
 use super::snapshot_file::{read_join_snapshot, write_join_snapshot};
 use crate::error::IoContext;
@@ -72,9 +72,8 @@ impl FailedReplay<'_> {
         let (data_directory, part) = self.segments.tiers.get_part_location();
         let (epoch, height) = snapshot.state().get_epoch_and_height();
         let new_part = LogPart::Inserted { join_number: part.get_join_number(), epoch, height };
-        let genesis = self.epochs.get_committee(Epoch(0)).expect("epoch 0 is known");
         let next_part = LogPart::list_joined(data_directory)?.into_iter().find(|it| *it > part);
-        let next_snapshot = next_part.map(|it| read_join_snapshot(data_directory, it, genesis));
+        let next_snapshot = next_part.map(|it| read_join_snapshot(data_directory, it, self.epochs));
         let is_in_later_part = (next_snapshot.transpose()?.flatten())
             .is_some_and(|it| it.state().get_epoch_and_height() <= (epoch, height));
         if !is_in_later_part {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use nuvale_types::limits::MAX_READ_LEAVES;
 use nuvale_types::{
-    ConfigurationRecord, Digest, Entry, MemberId, Position, StreamHead, StreamId, StreamKey,
+    ConfigurationRecord, Digest, Entry, EpochProof, MemberId, Position, StreamHead, StreamId,
+    StreamKey,
 };
 
 use super::payloads::Selection;
@@ -228,13 +229,13 @@ impl LedgerReader<'_> {
         positions: Range<u64>,
     ) -> Vec<(u64, Arc<ConfigurationRecord>)> {
         let epochs = self.ledger.get_epochs();
-        let records = epochs.proofs().iter().filter_map(|proof| {
+        let get_position = |proof: &Arc<EpochProof>| {
             let committee = epochs.get_committee(proof.record.change.epoch);
-            let genesis_block = committee.expect("each proof starts an epoch").genesis_block();
-            let position = genesis_block.checkpoint.size - 1;
-            positions.contains(&position).then(|| (position, proof.record.clone()))
-        });
-        records.collect()
+            committee.expect("each proof starts an epoch").genesis_block().checkpoint.size - 1
+        };
+        let [start, end] = [positions.start, positions.end]
+            .map(|bound| epochs.proofs().partition_point(|proof| get_position(proof) < bound));
+        epochs.proofs()[start..end].iter().map(|it| (get_position(it), it.record.clone())).collect()
     }
 
     /// How many of the first `size` leaves are of `stream`. It reads no row from long before `size`,

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nuvale_execution::LogRecord;
-use nuvale_types::Epoch;
 
 use super::Ledger;
 use super::pacer::{Interruption, StopSignal};
@@ -24,8 +23,7 @@ impl Ledger {
             return Ok(true);
         }
         let (log, epochs) = (&self.log, self.get_epochs());
-        let genesis = epochs.get_committee(Epoch(0)).expect("the chain starts at genesis");
-        let snapshot = Snapshot::find_archived(&log.segments, genesis, |snapshot| {
+        let snapshot = Snapshot::find_archived(&log.segments, &epochs, |snapshot| {
             pending.iter().all(|(id, page)| snapshot.index.get_page_count(*id) <= *page)
         })?;
         let initial_state = self.get_initial_state();

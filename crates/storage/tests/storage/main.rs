@@ -19,6 +19,7 @@ mod known_damage;
 mod log_gaps;
 mod lost_files;
 mod lost_ranges;
+mod many_streams;
 mod reads;
 mod receipt_certificates;
 mod slow_disk;

@@ -17,8 +17,6 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use nuvale_types::Epoch;
-
 use self::evict::Evictor;
 pub(super) use self::part::ArchivedPart;
 pub(super) use self::verify::verify_archived_file;
@@ -458,9 +456,8 @@ impl Archiver {
             && file != FileId::Snapshot(0)
             && !self.archive.contains(file)
         {
-            let genesis = epochs.get_committee(Epoch(0)).expect("the chain starts at genesis");
             self.pending_snapshot =
-                Snapshot::read(&self.ledger.files, log_id, genesis)?.map(|(it, _)| (file, it));
+                Snapshot::read(&self.ledger.files, log_id, &epochs)?.map(|(it, _)| (file, it));
         }
         let Some((file, mut snapshot)) = (self.pending_snapshot)
             .take_if(|(_, it)| self.archive.contains(FileId::Segment(it.log_end.segment)))
