@@ -1,5 +1,7 @@
 //! What a node knows of disaster recoveries before its log shows them (C5).
 
+mod planned_state;
+
 use std::cmp::Ordering;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -13,6 +15,8 @@ use nuvale_api::files::{FileError, FileErrorCause, check_exists, read_json_file}
 use nuvale_execution::{FullBlock, Recovered, SnapshotId};
 use nuvale_types::encoding::decode;
 use nuvale_types::{Committee, Epoch, EpochChain, Height, PlannedSnapshot};
+
+pub use self::planned_state::install_planned_state;
 
 /// Holds the epoch proofs from peers that a start needs: those up to a recovery, or a missed change (C10).
 pub fn get_received_epoch_file(data_directory: &Path) -> PathBuf {

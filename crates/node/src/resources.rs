@@ -23,10 +23,9 @@ use crate::enclave::{
 use crate::events::{Event, EventSender};
 use crate::health::{SharedHealth, StartStep};
 use crate::identity::{IdentityCheck, MismatchError};
-use crate::join::install_planned_state;
 use crate::listener::{bind_listener, derive_listen_address};
 use crate::membership::find_outgoing_committee;
-use crate::recovery_files::{check_commit_is_kept, load_received_epochs};
+use crate::recovery_files::{check_commit_is_kept, install_planned_state, load_received_epochs};
 use crate::settings::NodeSettings;
 
 const ENCLAVE_START_TIMEOUT: Duration = Duration::from_secs(30);

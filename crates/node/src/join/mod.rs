@@ -5,7 +5,6 @@ mod adoption;
 mod backfill;
 mod deferred_replay;
 mod loss_exchange;
-mod planned_state;
 mod service;
 mod signed_losses;
 
@@ -18,7 +17,6 @@ pub use self::adoption::{AdoptedSnapshot, Adoption};
 pub use self::backfill::Backfill;
 pub use self::deferred_replay::{IdleReplica, run_deferred_replays};
 pub use self::loss_exchange::LossExchange;
-pub use self::planned_state::install_planned_state;
 pub use self::service::{JoinClient, JoinService, ReceivedReply};
 pub use self::signed_losses::{SignedLosses, get_installed_loss_file, read_resume_states};
 use crate::recovery_files::read_planned_snapshot_id;

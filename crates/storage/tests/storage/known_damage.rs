@@ -379,11 +379,9 @@ fn a_verification_resumes_after_a_restart_for_the_files_that_are_unchanged() {
     fs::write(&path, &original).unwrap();
     assert!(verify_after_restart(directory.path()) > resumed_bytes + 60_000);
 
-    flip_bit(&path, 30_000);
+    damage_record(directory.path(), &find_records(directory.path(), RecordKind::Block)[9]);
     let node = TestNode::open(directory.path(), build_options());
-    read_all_leaves(&node.storage.ledger)
-        .and(node.storage.ledger.read_blocks(Epoch(0), Height(1), usize::MAX))
-        .unwrap_err();
+    node.storage.ledger.read_blocks(Epoch(0), Height(10), 0).unwrap_err();
     repair_known_damage(directory.path(), &node, &history);
     drop(node);
     assert!(verify_after_restart(directory.path()) > full_bytes * 9 / 10);

@@ -25,7 +25,7 @@ struct MemberChanges {
     removed_ids: Vec<MemberId>,
     /// New or changed.
     members: Vec<Arc<Member>>,
-    /// Of the resulting list, if the format version needs it. It is used only from a stored chain.
+    /// Of the resulting list, if the format version needs it. It spares a stored chain the hashing.
     checkpoint: Option<Checkpoint>,
 }
 
@@ -119,8 +119,14 @@ impl EpochChain {
                 (get_members_mut(&mut proof), &previous.configuration().members);
             match changes {
                 Some(changes) => {
-                    let checkpoint = changes.checkpoint.filter(|_| known.is_some());
-                    *members = MemberList::from_stored(changes.apply_to(old_members), checkpoint);
+                    let stated = changes.checkpoint;
+                    *members =
+                        MemberList::from_stored(changes.apply_to(old_members), known.and(stated));
+                    if stated.is_some_and(|it| it != members.get_checkpoint()) {
+                        return Err(VerifyError::InvalidEpochChange(
+                            "the members have another root",
+                        ));
+                    }
                 }
                 None => members.share_members(old_members),
             }

@@ -83,10 +83,10 @@ impl PassRunner {
             while let Some(file) = take_file() {
                 let identity = self.run_step(|record_read| {
                     let identity = store.identify_file(file)?;
-                    store.verify_file(file, &self.stop, record_read).map(|()| identity)
+                    Ok(store.verify_file(file, &self.stop, record_read)?.then_some(identity))
                 })?;
                 // The last segment may grow.
-                if file != FileId::Segment(last_index) {
+                if let Some(identity) = identity.filter(|_| file != FileId::Segment(last_index)) {
                     self.files.lock().insert_file(store, file, identity);
                 }
                 if let Some(mut time) =
@@ -157,19 +157,20 @@ impl PassRunner {
 }
 
 impl Ledger {
-    /// Reads a segment in each tier that should have it, and a table file in the archive.
+    /// Reads a segment in each tier that should have it, and a table file in the archive. Returns whether it is intact.
     fn verify_file(
         &self,
         file: FileId,
         stop: &StopSignal,
         record_read: RecordRead,
-    ) -> Result<(), Interruption> {
+    ) -> Result<bool, Interruption> {
+        let mut is_intact = true;
         if file.as_segment().is_some() && !self.tiers().is_evicted(file) {
-            self.check_file(file, &mut |bytes| record_read(bytes.len()))?;
+            is_intact &= self.check_file(file, &mut |bytes| record_read(bytes.len()))?;
         }
         if let Some(archive) = self.tiers().find_archive(file) {
-            self.verify_object(archive, file, stop, record_read)?;
+            is_intact &= self.verify_object(archive, file, stop, record_read)?.is_none();
         }
-        Ok(())
+        Ok(is_intact)
     }
 }

@@ -9,7 +9,7 @@ use nuvale_execution::{Commit, FullBlock, JoinSnapshot, LogRecord, Recovered, Re
 use nuvale_storage::{Storage, install_join_snapshot};
 use nuvale_types::EpochChain;
 
-use crate::recovery_files::{read_carried_blocks, read_planned_snapshot_id};
+use super::{read_carried_blocks, read_planned_snapshot_id};
 
 /// Logs the blocks of the installed plans and installs the resulting snapshot, if the operators have signed its
 /// ID (J2). Returns whether so, in which case the data directory must be opened again.
