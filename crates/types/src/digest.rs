@@ -53,7 +53,7 @@ pub enum Domain {
 }
 
 impl Domain {
-    const fn tag(self) -> &'static [u8] {
+    pub(crate) const fn tag(self) -> &'static [u8] {
         match self {
             Self::Batch => b"nuvale/1/batch\0",
             Self::BatchList => b"nuvale/1/batch-list\0",

@@ -25,7 +25,16 @@ impl Salt {
     /// Derives an entry's salt from its submission's. A receipt then discloses nothing about the
     /// neighboring entries whose leaf hashes are in its proof.
     pub fn derive_entry_salt(&self, sequence: u64) -> Self {
-        let digest = Digest::hash_parts(&[&self.0, &sequence.to_le_bytes()]);
+        Self::from_digest(self.hash_salt_parts(sequence, Digest::hash_parts))
+    }
+
+    /// Passes `hash` the message whose digest gives the salt of an entry.
+    #[inline(always)]
+    pub(crate) fn hash_salt_parts<T>(&self, sequence: u64, hash: impl FnOnce(&[&[u8]]) -> T) -> T {
+        hash(&[&self.0, &sequence.to_le_bytes()])
+    }
+
+    pub(crate) fn from_digest(digest: Digest) -> Self {
         Self(*digest.0.first_chunk().expect("a digest is longer than a salt"))
     }
 }
@@ -57,7 +66,13 @@ pub struct Entry {
 impl Entry {
     pub fn compute_leaf_hash(&self) -> Digest {
         let stream = StreamKey { member_id: self.member_id, stream_id: self.stream_id };
-        hash_entry_leaf(stream, self.sequence, &self.salt, &self.get_stored_bytes())
+        hash_leaf_parts(
+            stream,
+            self.sequence,
+            &self.salt,
+            &self.get_stored_bytes(),
+            Digest::hash_parts,
+        )
     }
 
     pub fn get_envelope(&self) -> Option<EnvelopeFields<'_>> {
@@ -73,13 +88,16 @@ impl Entry {
     }
 }
 
-pub(crate) fn hash_entry_leaf(
+/// Passes `hash` the message whose digest is the leaf hash of an entry.
+#[inline(always)]
+pub(crate) fn hash_leaf_parts<T>(
     stream: StreamKey,
     sequence: u64,
     salt: &Salt,
     payload: &[u8],
-) -> Digest {
-    Digest::hash_parts(&[
+    hash: impl FnOnce(&[&[u8]]) -> T,
+) -> T {
+    hash(&[
         &[LEAF_PREFIX, LEAF_VERSION, ENTRY_LEAF_TYPE],
         &stream.member_id.0.to_le_bytes(),
         &stream.stream_id.0.to_le_bytes(),
