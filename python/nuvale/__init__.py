@@ -10,7 +10,8 @@ b'an instruction'
 from ._asynchronous import AsyncClient, AsyncReader, AsyncStreamWriter
 from ._blocking import Client, Reader, StreamWriter
 from ._checkpoint import Checkpoint
-from ._native import VERSION, Cluster, Cutoff, DatedEntry, Leaf, Receipt, write_receipts
+from ._keyed_entry import KeyedEntry
+from ._native import VERSION, Cluster, Cutoff, DatedEntry, Leaf, Receipt, Statement, write_receipts
 from ._verification import Gap, VerifiedLines
 from .errors import (
     CheckpointMismatchError,
@@ -42,6 +43,7 @@ __all__ = [
     "ForkError",
     "Gap",
     "IncompleteAppendError",
+    "KeyedEntry",
     "Leaf",
     "NuvaleError",
     "OpenRangeWarning",
@@ -50,6 +52,7 @@ __all__ = [
     "Receipt",
     "RefusedError",
     "RejectedError",
+    "Statement",
     "StreamWriter",
     "UnavailableError",
     "VerificationError",

@@ -1,12 +1,13 @@
 """The asyncio API. It mirrors `_blocking`, which documents each method."""
 
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Iterable, Sequence
 from datetime import date, datetime
 
 from ._base import BaseClient, BaseReader, BaseStreamWriter, convert_time, convert_until
 from ._checkpoint import Checkpoint
 from ._event_loop import wait_for_result
-from ._native import AsyncioIterator, Cutoff, DatedEntry, Leaf, Receipt
+from ._keyed_entry import KeyedEntry
+from ._native import AsyncioIterator, Cutoff, DatedEntry, Leaf, Receipt, Statement
 
 
 class AsyncStreamWriter(BaseStreamWriter):
@@ -15,13 +16,21 @@ class AsyncStreamWriter(BaseStreamWriter):
     Cancellation ends the wait and not the append, so the outcome is then unknown.
     """
 
-    async def append(self, payload: bytes | bytearray) -> Receipt:
+    async def append(
+        self, payload: bytes | bytearray, *, to: Sequence[int] = (), reference: str | None = None
+    ) -> Receipt:
         """See `StreamWriter.append`."""
-        return await wait_for_result(self._writer.append(payload))
+        return await wait_for_result(self._writer.append(payload, to, reference))
 
-    async def append_many(self, payloads: Iterable[bytes | bytearray]) -> list[Receipt]:
+    async def append_many(
+        self,
+        payloads: Iterable[bytes | bytearray],
+        *,
+        to: Sequence[int] = (),
+        reference: str | None = None,
+    ) -> list[Receipt]:
         """See `StreamWriter.append_many`."""
-        return await wait_for_result(self._writer.append_many(payloads))
+        return await wait_for_result(self._writer.append_many(payloads, to, reference))
 
 
 class AsyncReader(BaseReader, AsyncioIterator[Leaf]):
@@ -93,6 +102,58 @@ class AsyncClient(BaseClient):
         return AsyncioIterator(
             self._client.export(from_position, member_id, follow, convert_time(since), end)
         )
+
+    async def append_once(
+        self,
+        payload: bytes | bytearray,
+        idempotency_key: str,
+        *,
+        to: Sequence[int] = (),
+        reference: str | None = None,
+    ) -> Receipt:
+        """See `Client.append_once`."""
+        entry = KeyedEntry(payload, idempotency_key, to, reference)
+        return await wait_for_result(self._client.append_once(entry))
+
+    async def append_many_once(self, entries: Iterable[KeyedEntry]) -> list[Receipt]:
+        """See `Client.append_many_once`."""
+        return await wait_for_result(self._client.append_many_once(entries))
+
+    def read_inbox(
+        self,
+        from_position: int = 0,
+        *,
+        member_id: int | None = None,
+        since: date | None = None,
+        until: date | None = None,
+    ) -> AsyncIterator[Receipt]:
+        """See `Client.read_inbox`."""
+        times = convert_time(since), convert_until(until)
+        return AsyncioIterator(self._client.read_inbox(from_position, member_id, False, *times))
+
+    def follow_inbox(
+        self, from_position: int = 0, *, member_id: int | None = None, since: date | None = None
+    ) -> AsyncIterator[Receipt]:
+        """See `Client.follow_inbox`."""
+        return AsyncioIterator(
+            self._client.read_inbox(from_position, member_id, True, convert_time(since), None)
+        )
+
+    def find_by_reference(
+        self, reference: str, *, since: date | None = None, until: date | None = None
+    ) -> AsyncIterator[Receipt]:
+        """See `Client.find_by_reference`."""
+        return AsyncioIterator(
+            self._client.find_by_reference(reference, convert_time(since), convert_until(until))
+        )
+
+    async def read_statement(
+        self, *, until: date, since: date | None = None, member_id: int | None = None
+    ) -> tuple[Statement, AsyncIterator[Receipt]]:
+        """See `Client.read_statement`."""
+        operation = self._client.read_statement(member_id, convert_time(since), convert_time(until))
+        statement, receipts = await wait_for_result(operation)
+        return statement, AsyncioIterator(receipts)
 
     async def get_receipt(
         self, stream_id: int, sequence: int, *, member_id: int | None = None

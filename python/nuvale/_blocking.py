@@ -1,11 +1,12 @@
 """The blocking API. Every wait releases the GIL and can be interrupted by a signal."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import date, datetime
 
 from ._base import BaseClient, BaseReader, BaseStreamWriter, convert_time, convert_until
 from ._checkpoint import Checkpoint
-from ._native import BlockingIterator, Cutoff, DatedEntry, Leaf, Receipt
+from ._keyed_entry import KeyedEntry
+from ._native import BlockingIterator, Cutoff, DatedEntry, Leaf, Receipt, Statement
 
 
 class StreamWriter(BaseStreamWriter):
@@ -14,22 +15,33 @@ class StreamWriter(BaseStreamWriter):
     `KeyboardInterrupt` ends the wait and not the append, so the outcome is then unknown.
     """
 
-    def append(self, payload: bytes | bytearray) -> Receipt:
+    def append(
+        self, payload: bytes | bytearray, *, to: Sequence[int] = (), reference: str | None = None
+    ) -> Receipt:
         """Appends one entry and returns its verified receipt.
+
+        `to` has up to 4 members, who get the entry in their inboxes. They, the sender and auditors
+        can find it by `reference`.
 
         Raises:
             RejectedError: This call has not appended the entry.
             OutcomeUnknownError: The entry may be in the ledger.
         """
-        return self._writer.append(payload).wait()
+        return self._writer.append(payload, to, reference).wait()
 
-    def append_many(self, payloads: Iterable[bytes | bytearray]) -> list[Receipt]:
+    def append_many(
+        self,
+        payloads: Iterable[bytes | bytearray],
+        *,
+        to: Sequence[int] = (),
+        reference: str | None = None,
+    ) -> list[Receipt]:
         """Appends the entries in order and returns their verified receipts. It is not atomic.
 
         Raises:
             IncompleteAppendError: An entry has no receipt. `outcomes` describes every entry.
         """
-        return self._writer.append_many(payloads).wait()
+        return self._writer.append_many(payloads, to, reference).wait()
 
 
 class Reader(BaseReader, BlockingIterator[Leaf]):
@@ -113,6 +125,77 @@ class Client(BaseClient):
         return BlockingIterator(
             self._client.export(from_position, member_id, follow, convert_time(since), end)
         )
+
+    def append_once(
+        self,
+        payload: bytes | bytearray,
+        idempotency_key: str,
+        *,
+        to: Sequence[int] = (),
+        reference: str | None = None,
+    ) -> Receipt:
+        """Appends the entry, unless this member has used `idempotency_key` in the last 7 days.
+
+        A repeat returns the original receipt, with `is_repeat` set. So after any exception or
+        crash, any process may call it again.
+
+        Raises:
+            RejectedError: With the reason "key_conflict" if the key belongs to another entry.
+            OutcomeUnknownError: The entry may be in the ledger.
+        """
+        entry = KeyedEntry(payload, idempotency_key, to, reference)
+        return self._client.append_once(entry).wait()
+
+    def append_many_once(self, entries: Iterable[KeyedEntry]) -> list[Receipt]:
+        """Like `append_once` for each entry. One may fail while later ones commit.
+
+        Raises:
+            IncompleteAppendError: An entry has no receipt. `outcomes` describes every entry.
+        """
+        return self._client.append_many_once(entries).wait()
+
+    def read_inbox(
+        self,
+        from_position: int = 0,
+        *,
+        member_id: int | None = None,
+        since: date | None = None,
+        until: date | None = None,
+    ) -> Iterator[Receipt]:
+        """Yields the receipts of the entries that a member has received, by position.
+
+        No node can omit one. After an exception, the iterator continues at the same receipt.
+        """
+        times = convert_time(since), convert_until(until)
+        return BlockingIterator(self._client.read_inbox(from_position, member_id, False, *times))
+
+    def follow_inbox(
+        self, from_position: int = 0, *, member_id: int | None = None, since: date | None = None
+    ) -> Iterator[Receipt]:
+        """Like `read_inbox`, and then waits for further entries, without end."""
+        return BlockingIterator(
+            self._client.read_inbox(from_position, member_id, True, convert_time(since), None)
+        )
+
+    def find_by_reference(
+        self, reference: str, *, since: date | None = None, until: date | None = None
+    ) -> Iterator[Receipt]:
+        """Like `read_inbox`, for the entries with `reference` that this key may read."""
+        return BlockingIterator(
+            self._client.find_by_reference(reference, convert_time(since), convert_until(until))
+        )
+
+    def read_statement(
+        self, *, until: date, since: date | None = None, member_id: int | None = None
+    ) -> tuple[Statement, Iterator[Receipt]]:
+        """Proves what a member has sent and received between two cutoffs.
+
+        The iterator yields the receipts of the `sent_count` sent entries, and then those of the
+        received ones. `Cluster.verify_lines` checks the `to_json()` of all of them offline.
+        """
+        operation = self._client.read_statement(member_id, convert_time(since), convert_time(until))
+        statement, receipts = operation.wait()
+        return statement, BlockingIterator(receipts)
 
     def get_receipt(
         self, stream_id: int, sequence: int, *, member_id: int | None = None

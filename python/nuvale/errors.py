@@ -8,7 +8,14 @@ if TYPE_CHECKING:
     from ._native import Receipt
 
 RejectionReason = Literal[
-    "empty", "too_large", "overloaded", "sequence_conflict", "earlier_entry_rejected", "not_sent"
+    "empty",
+    "too_large",
+    "overloaded",
+    "sequence_conflict",
+    "earlier_entry_rejected",
+    "not_sent",
+    "invalid_envelope",
+    "key_conflict",
 ]
 
 
@@ -71,7 +78,8 @@ class RejectedError(NuvaleError):
 class OutcomeUnknownError(NuvaleError):
     """The entry has left the client, and may commit at most once.
 
-    Append it again only under the same sequence number: see `first_sequence` of `open_stream`.
+    Append it again only under the same idempotency key, or the same sequence number: see
+    `first_sequence` of `open_stream`.
     """
 
 

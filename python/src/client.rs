@@ -1,28 +1,37 @@
 //! One identity's requests.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use futures::TryFutureExt;
-use nuvale_client::{ClientOptions, ExportOptions, StreamOptions, TimeRange, read_key_file};
+use nuvale_client::{
+    ClientOptions, Envelope, ExportOptions, KeyedWriter, StreamOptions, TimeRange, read_key_file,
+};
 use nuvale_types::{MemberId, NodeId, Position, StreamId, StreamKey};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use tokio::sync::OnceCell;
 
 use crate::checkpoint::CheckpointTuple;
 use crate::cluster::Cluster;
 use crate::cutoff::Cutoff;
+use crate::envelopes::{
+    PageSource, SelectedReceipts, Statement, append_keyed_entries, build_envelope,
+};
 use crate::errors::{convert_error, convert_file_error};
 use crate::executor::ProcessLocal;
 use crate::export::ExportReader;
 use crate::operation::Operation;
 use crate::reader::{Reader, ReceiptQuery, ReceiptReader};
 use crate::receipt::{Receipt, format_line};
-use crate::writer::OpenedWriter;
+use crate::writer::{OpenedWriter, Outcomes, SingleOutcome, copy_payload};
 
 #[pyclass(frozen, module = "nuvale._native")]
 pub struct Client {
     client: ProcessLocal<nuvale_client::Client>,
+    keyed_writer: ProcessLocal<Arc<OnceCell<KeyedWriter>>>,
 }
 
 #[pymethods]
@@ -44,14 +53,84 @@ impl Client {
         };
         let key = read_key_file(key_file).map_err(convert_file_error)?;
         let client = nuvale_client::Client::new(cluster.inner.get()?.clone(), key, options);
-        Ok(Self { client: ProcessLocal::new(client)? })
+        Ok(Self {
+            client: ProcessLocal::new(client)?,
+            keyed_writer: ProcessLocal::new(Arc::default())?,
+        })
     }
 
     fn open_stream(&self, stream_id: u32, first_sequence: Option<u64>) -> PyResult<Operation> {
         self.start_request(move |client| async move {
-            let options = StreamOptions { first_sequence, ..StreamOptions::default() };
+            let options = StreamOptions {
+                first_sequence,
+                accepts_envelopes: true,
+                ..StreamOptions::default()
+            };
             let writer = client.open_stream(StreamId(stream_id), options).await?;
-            Ok(OpenedWriter { cluster: client.cluster().clone(), writer })
+            Ok(OpenedWriter { client, writer })
+        })
+    }
+
+    fn append_once(&self, entry: KeyedTuple) -> PyResult<Operation> {
+        self.start_keyed_append(vec![convert_keyed_entry(entry)?], SingleOutcome)
+    }
+
+    /// Queues nothing unless every item has the right types.
+    fn append_many_once(&self, entries: &Bound<PyAny>) -> PyResult<Operation> {
+        let entries = entries.try_iter()?.map(|entry| convert_keyed_entry(entry?.extract()?));
+        self.start_keyed_append(entries.collect::<PyResult<_>>()?, |outcomes| outcomes)
+    }
+
+    fn read_inbox(
+        &self,
+        from_position: u64,
+        member_id: Option<u32>,
+        follow: bool,
+        since: Option<SystemTime>,
+        until: Option<SystemTime>,
+    ) -> PyResult<SelectedReceipts> {
+        let (client, from) = (self.client.get()?.clone(), Position(from_position));
+        let build_reader = move |member_id| match follow {
+            true => client.follow_inbox(member_id, from, since),
+            false => client.read_inbox(member_id, from, TimeRange { since, until }),
+        };
+        let source = match member_id {
+            Some(member_id) => PageSource::Selection(build_reader(MemberId(member_id))),
+            None => PageSource::Unresolved(Box::new(build_reader)),
+        };
+        SelectedReceipts::new(self.client.get()?.clone(), source)
+    }
+
+    fn find_by_reference(
+        &self,
+        reference: &str,
+        since: Option<SystemTime>,
+        until: Option<SystemTime>,
+    ) -> PyResult<SelectedReceipts> {
+        let client = self.client.get()?;
+        let reader = client.find_by_reference(reference, TimeRange { since, until });
+        SelectedReceipts::new(client.clone(), PageSource::Selection(reader))
+    }
+
+    fn read_statement(
+        &self,
+        member_id: Option<u32>,
+        since: Option<SystemTime>,
+        until: SystemTime,
+    ) -> PyResult<Operation> {
+        if since > Some(until) {
+            return Err(PyValueError::new_err("since is after until"));
+        }
+        let client = self.client.get()?.clone();
+        Operation::new(async move {
+            let member_id = resolve_member(&client, member_id).await.map_err(convert_error)?;
+            let reader =
+                client.read_statement(member_id, since, until).await.map_err(convert_error)?;
+            let statement = Statement {
+                statement: reader.statement().clone(),
+                epochs: client.cluster().get_epochs(),
+            };
+            Ok((statement, SelectedReceipts::new(client, PageSource::Statement(reader.into()))?))
         })
     }
 
@@ -165,7 +244,29 @@ impl Client {
     }
 }
 
+/// A `nuvale.KeyedEntry`: the payload, the idempotency key, the recipients and the reference.
+type KeyedTuple<'py> = (Bound<'py, PyAny>, String, Vec<u32>, Option<String>);
+
+fn convert_keyed_entry((payload, key, to, reference): KeyedTuple) -> PyResult<(Envelope, Bytes)> {
+    Ok((build_envelope(Some(key), to, reference), copy_payload(&payload)?))
+}
+
 impl Client {
+    fn start_keyed_append<T>(
+        &self,
+        entries: Vec<(Envelope, Bytes)>,
+        wrap_outcomes: fn(Outcomes) -> T,
+    ) -> PyResult<Operation>
+    where
+        T: for<'py> IntoPyObject<'py> + Send + 'static,
+    {
+        let writer = self.keyed_writer.get()?.clone();
+        self.start_request(move |client| async move {
+            let outcomes = append_keyed_entries(&client, &writer, entries).await;
+            Ok(wrap_outcomes(Outcomes { outcomes, epochs: client.cluster().get_epochs() }))
+        })
+    }
+
     fn start_request<T, F>(
         &self,
         request: impl FnOnce(nuvale_client::Client) -> F,

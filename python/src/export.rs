@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use nuvale_types::envelope::EnvelopeFields;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
@@ -13,6 +14,12 @@ use crate::operation::Operation;
 /// A verified entry with the time of the block that appended it.
 #[pyclass(frozen, module = "nuvale")]
 pub struct DatedEntry(nuvale_client::DatedEntry);
+
+impl DatedEntry {
+    fn get_envelope(&self) -> Option<EnvelopeFields<'_>> {
+        self.0.entry.get_envelope()
+    }
+}
 
 #[pymethods]
 impl DatedEntry {
@@ -44,6 +51,25 @@ impl DatedEntry {
     #[getter]
     fn payload(&self) -> &[u8] {
         &self.0.entry.payload
+    }
+
+    #[getter]
+    fn recipients(&self) -> Vec<u32> {
+        self.get_envelope()
+            .iter()
+            .flat_map(EnvelopeFields::iter_recipients)
+            .map(|id| id.0)
+            .collect()
+    }
+
+    #[getter]
+    fn idempotency_key(&self) -> Option<&str> {
+        self.get_envelope()?.idempotency_key
+    }
+
+    #[getter]
+    fn reference(&self) -> Option<&str> {
+        self.get_envelope()?.reference
     }
 
     fn __repr__(&self) -> String {

@@ -9,6 +9,7 @@ mod checkpoint;
 mod client;
 mod cluster;
 mod cutoff;
+mod envelopes;
 mod errors;
 mod executor;
 mod export;
@@ -29,6 +30,8 @@ mod native {
     use crate::cluster::Cluster;
     #[pymodule_export]
     use crate::cutoff::Cutoff;
+    #[pymodule_export]
+    use crate::envelopes::{SelectedReceipts, Statement};
     #[pymodule_export]
     use crate::export::{DatedEntry, ExportReader};
     #[pymodule_export]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use nuvale_client::TimeRange;
 use nuvale_types::VerifiedCertificate;
+use nuvale_types::envelope::EnvelopeFields;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
@@ -18,6 +19,12 @@ use crate::receipt::Receipt;
 /// One verified position. The entry's fields are `None` unless the client's key may see them.
 #[pyclass(frozen, module = "nuvale")]
 pub struct Leaf(nuvale_client::Leaf);
+
+impl Leaf {
+    fn get_envelope(&self) -> Option<EnvelopeFields<'_>> {
+        self.0.entry.as_ref()?.get_envelope()
+    }
+}
 
 #[pymethods]
 impl Leaf {
@@ -58,6 +65,25 @@ impl Leaf {
     #[getter]
     fn payload(&self) -> Option<&[u8]> {
         self.0.entry.as_ref().map(|entry| &*entry.payload)
+    }
+
+    #[getter]
+    fn recipients(&self) -> Vec<u32> {
+        self.get_envelope()
+            .iter()
+            .flat_map(EnvelopeFields::iter_recipients)
+            .map(|id| id.0)
+            .collect()
+    }
+
+    #[getter]
+    fn idempotency_key(&self) -> Option<&str> {
+        self.get_envelope()?.idempotency_key
+    }
+
+    #[getter]
+    fn reference(&self) -> Option<&str> {
+        self.get_envelope()?.reference
     }
 
     fn __repr__(&self) -> String {

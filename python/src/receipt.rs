@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use nuvale_client::{CommittedEntry, format_self_contained_line};
+use nuvale_types::envelope::EnvelopeFields;
 use nuvale_types::{EpochChain, StreamKey};
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
@@ -15,6 +16,9 @@ use crate::pickling::encode_epochs;
 #[pyclass(frozen, module = "nuvale")]
 pub struct Receipt {
     content: Content,
+    /// Whether the append that returned it found its idempotency key committed.
+    #[pyo3(get)]
+    pub is_repeat: bool,
     /// Include the certificate's epoch. They need no lock, so a forked child may use the receipt.
     epochs: Arc<EpochChain>,
 }
@@ -27,11 +31,11 @@ enum Content {
 
 impl Receipt {
     pub fn from_committed(entry: CommittedEntry, epochs: Arc<EpochChain>) -> Self {
-        Self { content: Content::Shared(entry), epochs }
+        Self { content: Content::Shared(entry), is_repeat: false, epochs }
     }
 
     pub fn from_verified(receipt: nuvale_types::Receipt, epochs: Arc<EpochChain>) -> Self {
-        Self { content: Content::Complete(Box::new(receipt)), epochs }
+        Self { content: Content::Complete(Box::new(receipt)), is_repeat: false, epochs }
     }
 
     pub fn build_receipt(&self) -> nuvale_types::Receipt {
@@ -43,6 +47,13 @@ impl Receipt {
 
     pub fn get_epochs(&self) -> &EpochChain {
         &self.epochs
+    }
+
+    fn get_envelope(&self) -> Option<EnvelopeFields<'_>> {
+        match &self.content {
+            Content::Shared(entry) => entry.split_payload().0,
+            Content::Complete(receipt) => receipt.entry.get_envelope(),
+        }
     }
 
     fn get_stream(&self) -> StreamKey {
@@ -95,9 +106,28 @@ impl Receipt {
     #[getter]
     fn payload(&self) -> &[u8] {
         match &self.content {
-            Content::Shared(entry) => &entry.payload,
+            Content::Shared(entry) => entry.split_payload().1,
             Content::Complete(receipt) => &receipt.entry.payload,
         }
+    }
+
+    #[getter]
+    fn recipients(&self) -> Vec<u32> {
+        self.get_envelope()
+            .iter()
+            .flat_map(EnvelopeFields::iter_recipients)
+            .map(|id| id.0)
+            .collect()
+    }
+
+    #[getter]
+    fn idempotency_key(&self) -> Option<&str> {
+        self.get_envelope()?.idempotency_key
+    }
+
+    #[getter]
+    fn reference(&self) -> Option<&str> {
+        self.get_envelope()?.reference
     }
 
     /// Returns one line of JSON that `Cluster.verify_receipt` and `nuvale verify` accept.

@@ -5,19 +5,22 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
-use nuvale_client::{AppendChain, AppendError, Cluster, CommittedEntry, Rejection, StreamWriter};
+use nuvale_client::{
+    AppendChain, AppendError, Client, CommittedEntry, Envelope, KeyedEntry, Rejection, StreamWriter,
+};
 use nuvale_types::EpochChain;
 use pyo3::exceptions::{PyRuntimeError, PyTypeError};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyList;
 
+use crate::envelopes::build_envelope;
 use crate::errors::{IncompleteAppendError, convert_append_error, convert_error};
 use crate::executor::ProcessLocal;
 use crate::operation::Operation;
 use crate::receipt::Receipt;
 
-type Outcome = Result<CommittedEntry, AppendError>;
+pub type Outcome = Result<KeyedEntry, AppendError>;
 
 #[pyclass(frozen, module = "nuvale._native")]
 pub struct Writer {
@@ -26,7 +29,7 @@ pub struct Writer {
 }
 
 struct WriterState {
-    cluster: Cluster,
+    client: Client,
     writer: StreamWriter,
 }
 
@@ -37,24 +40,40 @@ impl Writer {
         self.first_sequence.clone().map_err(convert_error)
     }
 
-    fn append(&self, payload: &Bound<PyAny>) -> PyResult<Operation> {
-        let payload = copy_payload(payload)?;
-        let append =
-            |chain: AppendChain| async { vec![chain.append_within_timeout(payload).await] };
+    fn append(
+        &self,
+        payload: &Bound<PyAny>,
+        to: Vec<u32>,
+        reference: Option<String>,
+    ) -> PyResult<Operation> {
+        let (payload, envelope) = (copy_payload(payload)?, build_envelope(None, to, reference));
+        let append = |client: Client, chain: AppendChain| async move {
+            let (stored, rejection) = encode_entry(&client, &envelope, payload).await;
+            vec![build_outcome(chain.append_within_timeout(stored).await, rejection)]
+        };
         self.start_append(append, SingleOutcome)
     }
 
     /// Queues nothing unless the whole iterable is valid.
-    fn append_many(&self, payloads: &Bound<PyAny>) -> PyResult<Operation> {
+    fn append_many(
+        &self,
+        payloads: &Bound<PyAny>,
+        to: Vec<u32>,
+        reference: Option<String>,
+    ) -> PyResult<Operation> {
+        let envelope = build_envelope(None, to, reference);
         let payloads = payloads.try_iter()?.map(|payload| copy_payload(&payload?));
         let payloads = payloads.collect::<PyResult<_>>()?;
-        self.start_append(|chain| append_payloads(chain, payloads), |outcomes| outcomes)
+        self.start_append(
+            |client, chain| append_payloads(client, chain, envelope, payloads),
+            |outcomes| outcomes,
+        )
     }
 }
 
 /// Converts to a [`Writer`].
 pub struct OpenedWriter {
-    pub cluster: Cluster,
+    pub client: Client,
     pub writer: StreamWriter,
 }
 
@@ -65,7 +84,7 @@ impl<'py> IntoPyObject<'py> for OpenedWriter {
 
     fn into_pyobject(self, py: Python<'py>) -> PyResult<Self::Output> {
         let first_sequence = self.writer.first_sequence();
-        let state = WriterState { cluster: self.cluster, writer: self.writer };
+        let state = WriterState { client: self.client, writer: self.writer };
         Bound::new(py, Writer { first_sequence, state: ProcessLocal::new(state)? })
     }
 }
@@ -75,7 +94,7 @@ impl Writer {
     /// a gap that shifts the sequence numbers of later entries.
     fn start_append<T, Append>(
         &self,
-        append: impl FnOnce(AppendChain) -> Append,
+        append: impl FnOnce(Client, AppendChain) -> Append,
         wrap_outcomes: fn(Outcomes) -> T,
     ) -> PyResult<Operation>
     where
@@ -84,7 +103,8 @@ impl Writer {
     {
         let state = self.state.get()?;
         // Starting the chain on the caller's thread keeps entries in the order of the calls.
-        let (outcomes, cluster) = (append(state.writer.start_chain()), state.cluster.clone());
+        let outcomes = append(state.client.clone(), state.writer.start_chain());
+        let cluster = state.client.cluster().clone();
         let task = self.state.executor.runtime.spawn(async move {
             let outcomes = outcomes.await;
             wrap_outcomes(Outcomes { outcomes, epochs: cluster.get_epochs() })
@@ -93,7 +113,7 @@ impl Writer {
     }
 }
 
-fn copy_payload(payload: &Bound<PyAny>) -> PyResult<Bytes> {
+pub fn copy_payload(payload: &Bound<PyAny>) -> PyResult<Bytes> {
     match payload.extract::<PyBackedBytes>() {
         Ok(bytes) => Ok(Bytes::copy_from_slice(&bytes)),
         Err(_) => Err(PyTypeError::new_err(format!(
@@ -103,13 +123,47 @@ fn copy_payload(payload: &Bound<PyAny>) -> PyResult<Bytes> {
     }
 }
 
+/// An invalid entry becomes an empty one, which the writer rejects in its turn. So no later entry takes its
+/// sequence number.
+async fn encode_entry(
+    client: &Client,
+    envelope: &Envelope,
+    payload: Bytes,
+) -> (Bytes, Option<Rejection>) {
+    match client.encode_entry(envelope, payload).await {
+        Ok(stored) => (stored, None),
+        Err(rejection) => (Bytes::new(), Some(rejection)),
+    }
+}
+
+fn build_outcome(
+    result: Result<CommittedEntry, AppendError>,
+    rejection: Option<Rejection>,
+) -> Outcome {
+    let result = result.map_err(|error| rejection.map_or(error, Into::into));
+    result.map(|entry| KeyedEntry { entry, is_repeat: false })
+}
+
 /// Returns one outcome per payload.
-async fn append_payloads(mut chain: AppendChain, payloads: Vec<Bytes>) -> Vec<Outcome> {
+async fn append_payloads(
+    client: Client,
+    mut chain: AppendChain,
+    envelope: Envelope,
+    payloads: Vec<Bytes>,
+) -> Vec<Outcome> {
     let entry_count = payloads.len();
     let (mut outcomes, mut pending) = (Vec::with_capacity(entry_count), VecDeque::new());
     let mut unsent_outcome = None;
+    // One refusal, which may have taken a request, applies to all entries.
+    let refusal = client.check_envelope(&envelope).await.err();
     for payload in payloads {
-        pending.push_back(chain.append_when_ready(payload).await);
+        let (stored, rejection) = match refusal {
+            Some(_) => (Bytes::new(), refusal.clone()),
+            None => encode_entry(&client, &envelope, payload).await,
+        };
+        let rejection = rejection.map(Box::new);
+        let result = chain.append_when_ready(stored).await;
+        pending.push_back(result.map(|result| build_outcome(result, rejection.map(|it| *it))));
         while let Some(outcome) = pending.front_mut().and_then(FutureExt::now_or_never) {
             pending.pop_front();
             if matches!(outcome, Err(AppendError::Rejected(Rejection::NotSent(_)))) {
@@ -133,9 +187,9 @@ async fn append_payloads(mut chain: AppendChain, payloads: Vec<Bytes>) -> Vec<Ou
 }
 
 /// Converts to a list of receipts, or raises `IncompleteAppendError`.
-struct Outcomes {
-    outcomes: Vec<Outcome>,
-    epochs: Arc<EpochChain>,
+pub struct Outcomes {
+    pub outcomes: Vec<Outcome>,
+    pub epochs: Arc<EpochChain>,
 }
 
 impl<'py> IntoPyObject<'py> for Outcomes {
@@ -160,7 +214,7 @@ impl<'py> IntoPyObject<'py> for Outcomes {
 }
 
 /// Converts to the receipt of the only entry, or raises that entry's exception.
-struct SingleOutcome(Outcomes);
+pub struct SingleOutcome(pub Outcomes);
 
 impl<'py> IntoPyObject<'py> for SingleOutcome {
     type Target = Receipt;
@@ -173,8 +227,11 @@ impl<'py> IntoPyObject<'py> for SingleOutcome {
 }
 
 fn convert_outcome(py: Python, outcome: Outcome, epochs: &Arc<EpochChain>) -> PyResult<Receipt> {
-    let entry = outcome.map_err(|error| convert_append_error(py, error))?;
-    Ok(Receipt::from_committed(entry, epochs.clone()))
+    let KeyedEntry { entry, is_repeat } =
+        outcome.map_err(|error| convert_append_error(py, error))?;
+    let mut receipt = Receipt::from_committed(entry, epochs.clone());
+    receipt.is_repeat = is_repeat;
+    Ok(receipt)
 }
 
 fn describe_failures(outcomes: &[Outcome]) -> Option<String> {

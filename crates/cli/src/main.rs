@@ -13,6 +13,7 @@ mod output;
 mod proof_file;
 mod proof_printer;
 mod public_part;
+mod receipt_pages;
 mod runtime;
 mod session;
 mod stderr;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nuvale_flow::{ProvedEntry, SaltSource};
+use nuvale_types::envelope::EnvelopeFields;
 use nuvale_types::merkle::{PartialTree, prove_inclusion};
 use nuvale_types::{
     Digest, Entry, EnvelopeFormat, Position, Receipt, StreamHead, StreamKey, VerifiedCertificate,
@@ -38,6 +39,13 @@ impl CommittedEntry {
     /// Commits a checkpoint that includes the entry.
     pub fn certificate(&self) -> &VerifiedCertificate {
         &self.proof.certificate
+    }
+
+    /// The entry's envelope, if it has one, and the rest of its stored bytes.
+    pub fn split_payload(&self) -> (Option<EnvelopeFields<'_>>, &[u8]) {
+        let (envelope, payload) =
+            self.proof.envelope_format.parse_entry(self.position, &self.payload).unzip();
+        (envelope, payload.unwrap_or(&self.payload))
     }
 
     /// The fields that `leaf_hash` commits.

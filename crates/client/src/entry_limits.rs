@@ -16,6 +16,14 @@ pub struct EntryLimits {
 }
 
 impl EntryLimits {
+    /// The limits for the payloads of entries whose envelopes have `envelope_bytes`.
+    #[must_use]
+    pub fn reserve_bytes(self, envelope_bytes: usize) -> Self {
+        let [max_repeat_bytes, max_entry_bytes] = [self.max_repeat_bytes, self.max_entry_bytes]
+            .map(|it| it.saturating_sub(envelope_bytes));
+        Self { max_repeat_bytes, max_entry_bytes, ..self }
+    }
+
     /// The limit for the entry at `index`. It does not increase with `index`.
     pub fn get_max_bytes(&self, index: usize) -> usize {
         if (index as u64) < self.repeat_count {

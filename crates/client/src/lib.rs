@@ -59,12 +59,12 @@ pub use self::copy_check::WipeCheck;
 pub use self::documents::{
     CertifiedLine, CutoffRelation, CutoffTracker, FileVerifier, Gap, InvalidLine, Line, LineResult,
     ListPart, ListWriter, MAX_DOCUMENT_BYTES, Omissions, ProvedFact, Verdict, VerdictTally,
-    read_document_group, verify_cutoff, verify_lines, verify_receipt,
+    format_statement_line, read_document_group, verify_cutoff, verify_lines, verify_receipt,
 };
 pub use self::entry_limits::EntryLimits;
 pub use self::error::{AppendError, Error, NodeError, Rejection};
 pub use self::evidence::EvidenceReader;
-pub use self::keyed::{KeyedEntry, KeyedWriter, PendingKeyedAppend};
+pub use self::keyed::{KeyedEntry, KeyedRecord, KeyedWriter, PendingKeyedAppend};
 pub use self::line_formatter::{
     format_dated_receipts, format_evidence_line, format_line, format_receipts,
     format_receipts_in_parallel, format_self_contained_line,
@@ -76,8 +76,8 @@ pub use self::proof_documents::ProofDocument;
 pub use self::proofs::InclusionProof;
 pub use self::read::{
     CSV_HEADER, CheckpointLine, DatedEntry, ExportOptions, ExportReader, Leaf, MemberReader, Page,
-    Reader, ReceiptReader, RowFormat, SelectionReader, TimeBound, TimeRange, format_leaves,
-    format_rows,
+    Reader, ReceiptReader, RowFormat, SelectionReader, StatementReader, TimeBound, TimeRange,
+    format_leaves, format_rows,
 };
 pub use self::writer::{
     AppendChain, Completion, CompletionCallback, PendingAppend, StreamOptions, StreamWriter,

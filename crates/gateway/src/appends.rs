@@ -15,21 +15,24 @@ use tokio::time::Instant;
 
 use crate::body::read_body;
 use crate::budget::Reservation;
+use crate::envelope_query::{EnvelopeQuery, refuse_key_header};
 use crate::error::{ApiError, ErrorCode};
 use crate::request_log::{AppendSummary, RequestRecord};
 use crate::responses::{JsonLine, mark_list, stream_lines};
 use crate::routes::{Gateway, Parsed};
 
-const MAX_BODY_BYTES: usize = 32 << 20;
-const MAX_ENTRIES_PER_REQUEST: usize = 50_000;
+pub const MAX_BODY_BYTES: usize = 32 << 20;
+pub const MAX_ENTRIES_PER_REQUEST: usize = 50_000;
 /// Roughly the memory of an entry besides its payload, until its receipt is sent.
-const ENTRY_OVERHEAD_BYTES: usize = 512;
-const RECEIPTS_PER_CHUNK: usize = 32;
+pub const ENTRY_OVERHEAD_BYTES: usize = 512;
+pub const RECEIPTS_PER_CHUNK: usize = 32;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct BulkQuery {
     first_sequence: u64,
+    to: Option<String>,
+    reference: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -56,9 +59,11 @@ struct Append {
 pub async fn put_entry(
     State(gateway): State<Arc<Gateway>>,
     path: Parsed<Path<(StreamId, u64)>>,
+    query: Parsed<Query<EnvelopeQuery>>,
     request: Request,
 ) -> Result<JsonLine<Receipt>, ApiError> {
-    let parsing = async { parse_append(&gateway, path?.0, request, |body| Ok(vec![body])).await };
+    let parsing =
+        async { parse_append(&gateway, path?.0, query?.0, request, |body| Ok(vec![body])).await };
     let (entries, _reservation) = commit_append(parsing.await, gateway).await?;
     Ok(JsonLine(entries[0].build_receipt()))
 }
@@ -70,8 +75,9 @@ pub async fn put_entries(
     request: Request,
 ) -> Result<Response, ApiError> {
     let parsing = async {
-        let (target, split_body) = ((path?.0, query?.first_sequence), select_format(&request)?);
-        parse_append(&gateway, target, request, split_body).await
+        let (Path(stream_id), Query(BulkQuery { first_sequence, to, reference })) = (path?, query?);
+        let (envelope, split_body) = (EnvelopeQuery { to, reference }, select_format(&request)?);
+        parse_append(&gateway, (stream_id, first_sequence), envelope, request, split_body).await
     };
     let (entries, reservation) = commit_append(parsing.await, gateway).await?;
     let parts = stream::iter(entries).chunks(RECEIPTS_PER_CHUNK).map(move |entries| {
@@ -110,7 +116,7 @@ fn split_lines(body: Bytes) -> Result<Vec<Bytes>, ApiError> {
     payloads.map_err(|error| ErrorCode::InvalidRequest.with_message(error))
 }
 
-fn check_entry_count(entry_count: usize) -> Result<(), ApiError> {
+pub fn check_entry_count(entry_count: usize) -> Result<(), ApiError> {
     match entry_count {
         0 => Err(ErrorCode::InvalidRequest.with_message("the body has no entry")),
         1..=MAX_ENTRIES_PER_REQUEST => Ok(()),
@@ -123,19 +129,30 @@ fn check_entry_count(entry_count: usize) -> Result<(), ApiError> {
 async fn parse_append(
     gateway: &Gateway,
     (stream_id, first_sequence): (StreamId, u64),
+    envelope: EnvelopeQuery,
     request: Request,
     split_body: SplitBody,
 ) -> Result<Append, ApiError> {
+    refuse_key_header(&request, "use POST /v1/entries, or rely on the sequence number alone")?;
+    let envelope = envelope.into_envelope()?;
     let mut reservation = gateway.create_reservation(&request);
     let record = request.extensions().get::<Arc<RequestRecord>>().cloned();
-    let payloads = split_body(read_body(request, MAX_BODY_BYTES, &mut reservation).await?)?;
-    let summary = AppendSummary { stream_id, first_sequence, entry_count: payloads.len() };
+    let mut payloads = split_body(read_body(request, MAX_BODY_BYTES, &mut reservation).await?)?;
+    let summary = AppendSummary {
+        stream_id,
+        first_sequence: Some(first_sequence),
+        entry_count: payloads.len(),
+    };
     record.expect("every request has a record").append.get_or_init(|| summary);
     check_entry_count(payloads.len())?;
-    reservation.add_units(payloads.len() * ENTRY_OVERHEAD_BYTES).await?;
+    let overhead_bytes = ENTRY_OVERHEAD_BYTES + gateway.client.check_envelope(&envelope).await?;
+    reservation.add_units(payloads.len() * overhead_bytes).await?;
     if let Some(index) = payloads.iter().position(Bytes::is_empty) {
         return Err(ErrorCode::InvalidRequest
             .with_message(format_args!("the entry at index {index} is empty")));
+    }
+    for payload in &mut payloads {
+        *payload = gateway.client.encode_entry(&envelope, std::mem::take(payload)).await?;
     }
     let started_at = Instant::now();
     gateway.writers.entry_limit.check_payloads(stream_id, first_sequence, &payloads).await?;

@@ -86,6 +86,12 @@ impl ApiError {
         self.code.get_status().is_client_error()
     }
 
+    /// For a request whose entries are independent, so that those after a rejected one may commit.
+    pub fn with_unknown_outcome(mut self) -> Self {
+        self.append.iter_mut().for_each(|append| append.outcome = "unknown");
+        self
+    }
+
     /// An entry that this request did not send is still unknown, since an earlier one may have.
     pub fn with_append_outcome(self, committed_count: usize) -> Self {
         let outcome = if self.is_rejection() { "rejected" } else { "unknown" };

@@ -173,7 +173,7 @@ pub async fn list_receipts(
 
 /// Formats each chunk only when the connection can send it. Every receipt repeats its certificate, so a
 /// page's text is many times larger than the page.
-fn format_in_chunks<Item: Send + 'static>(
+pub fn format_in_chunks<Item: Send + 'static>(
     mut next_sequence: u64,
     items: Vec<Item>,
     format_chunk: fn(&mut Vec<u8>, Vec<Item>) -> serde_json::Result<()>,

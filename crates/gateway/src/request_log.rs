@@ -37,7 +37,7 @@ pub struct RequestRecord {
 
 pub struct AppendSummary {
     pub stream_id: StreamId,
-    pub first_sequence: u64,
+    pub first_sequence: Option<u64>,
     pub entry_count: usize,
 }
 
@@ -65,7 +65,7 @@ impl Drop for RequestRecord {
             method = self.method,
             route,
             stream_id = append.map(|append| append.stream_id.0),
-            first_sequence = append.map(|append| append.first_sequence),
+            first_sequence = append.and_then(|append| append.first_sequence),
             entry_count = append.map(|append| append.entry_count),
             status,
             code = code.map(<&str>::from),

@@ -46,7 +46,14 @@ pub async fn require_chunked_coding(request: Request) -> Result<Request, ApiErro
 pub fn mark_list<E>(
     parts: impl Stream<Item = Result<ListPart, E>> + Send + 'static,
 ) -> impl Stream<Item = Result<Vec<u8>, E>> {
-    stream::try_unfold(Some((parts.boxed(), ListWriter::default())), |state| async move {
+    mark_list_with(ListWriter::default(), parts)
+}
+
+pub fn mark_list_with<E>(
+    writer: ListWriter,
+    parts: impl Stream<Item = Result<ListPart, E>> + Send + 'static,
+) -> impl Stream<Item = Result<Vec<u8>, E>> {
+    stream::try_unfold(Some((parts.boxed(), writer)), |state| async move {
         let Some((mut parts, mut writer)) = state else { return Ok(None) };
         Ok(match parts.try_next().await? {
             Some(part) => Some((writer.push_part(&part), Some((parts, writer)))),

@@ -11,7 +11,8 @@ use axum::middleware::{Next, from_fn, from_fn_with_state, map_request};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Router};
-use nuvale_client::Client;
+use nuvale_client::{Client, KeyedWriter};
+use tokio::sync::OnceCell;
 
 use crate::body::MEMORY_BUDGET_BYTES;
 use crate::budget::{Budget, Reservation};
@@ -23,7 +24,7 @@ use crate::request_log::record_request;
 use crate::responses::require_chunked_coding;
 use crate::token::Token;
 use crate::writers::Writers;
-use crate::{appends, reads, verification};
+use crate::{appends, keyed_appends, reads, selections, verification};
 
 /// An extractor whose handler turns a rejection into an [`ApiError`].
 pub type Parsed<T> = Result<T, <T as FromRequestParts<()>>::Rejection>;
@@ -40,6 +41,8 @@ pub trait SaveCheckpoint: Send + Sync {
 pub struct Gateway {
     pub(crate) client: Client,
     pub(crate) writers: Writers,
+    /// Opened by the first append with an idempotency key.
+    pub(crate) keyed_writer: OnceCell<KeyedWriter>,
     pub(crate) checkpoint_saver: Box<dyn SaveCheckpoint>,
     pub(crate) memory_budget: Arc<Budget>,
     pub(crate) range_read_permits: Arc<Budget>,
@@ -60,6 +63,7 @@ impl Gateway {
     ) -> Self {
         Self {
             writers: Writers::new(client.clone(), timeout),
+            keyed_writer: OnceCell::new(),
             client,
             checkpoint_saver,
             memory_budget: Budget::new(MEMORY_BUDGET_BYTES, "bytes"),
@@ -90,8 +94,13 @@ pub fn build_router(gateway: Arc<Gateway>) -> Router {
         )
         .route("/v1/entries", get(reads::read_entries))
         .route("/v1/export", get(crate::export::export_entries))
+        .route("/v1/records", post(keyed_appends::post_records))
+        .route("/v1/inbox", get(selections::read_inbox))
+        .route("/v1/find", get(selections::find_by_reference))
+        .route("/v1/statement", get(selections::read_statement))
         .route_layer(map_request(require_chunked_coding));
     streamed_routes
+        .route("/v1/entries", post(keyed_appends::post_entry))
         .route("/v1/streams", get(reads::list_streams))
         .route("/v1/streams/{stream_id}", get(reads::get_stream))
         .route(

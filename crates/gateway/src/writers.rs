@@ -208,7 +208,11 @@ impl Writers {
     }
 
     async fn open_writer(&self, stream_id: StreamId, sequence: u64) -> Result<StreamWriter, Error> {
-        let options = StreamOptions { first_sequence: Some(sequence), ..Default::default() };
+        let options = StreamOptions {
+            first_sequence: Some(sequence),
+            accepts_envelopes: true,
+            ..Default::default()
+        };
         self.client.open_stream(stream_id, options).await
     }
 }

@@ -7,6 +7,12 @@ from openapi_spec_validator import validate as validate_description
 from gateway_support import Gateway
 from support import run_command, wait_until
 
+QUERIES = {
+    "/cutoff": "?time=2020-01-01",
+    "/find": "?reference=r",
+    "/statement": "?until=2020-01-01",
+}
+
 
 def test_responses_match_the_description(gateway, stream_id):
     description = json.loads(gateway.send_request("GET", "/openapi.json").body)
@@ -16,9 +22,13 @@ def test_responses_match_the_description(gateway, stream_id):
         path = template.removeprefix("/v1").format(stream_id=stream_id, sequence=0)
         for method in operations.keys() - {"parameters"}:
             query = "?first_sequence=0" if method == "put" and path.endswith("entries") else ""
-            query += "?time=2020-01-01" * (path == "/cutoff")
+            query += QUERIES.get(path, "")
             body = {"put": b"entry", "post": receipt}.get(method)
             headers = {"Content-Type": "application/x-ndjson"}
+            if (method, path) == ("post", "/entries"):
+                query, headers = "?to=0&reference=r", {"Idempotency-Key": "description"}
+            elif path == "/records":
+                body = b'{"idempotency_key": "record", "payload_base64": "YQ=="}'
             response = gateway.send_request(method.upper(), path + query, body, headers)
             assert response.status == 200, response.body
             if content := operations[method]["responses"]["200"]["content"].get("application/json"):

@@ -19,8 +19,8 @@ use crate::time_options::TimeOptions;
 /// Print verified entries as a table, for a database or a spreadsheet
 #[derive(clap::Args)]
 #[command(after_help = "\
-The columns are position, recorded_at, member_id, stream_id, sequence and payload_base64. A member
-exports its own entries, and an auditor everyone's.
+The columns are position, recorded_at, member_id, stream_id, sequence and payload_base64. JSON also
+has an entry's envelope. A member exports its own entries, and an auditor everyone's.
 
 Examples:
   nuvale export --from 1200 --follow

@@ -15,8 +15,10 @@ mod epochs;
 mod evidence;
 mod export;
 mod fault;
+mod find;
 mod gateway;
 mod genesis;
+mod inbox;
 mod init;
 mod keygen;
 mod list;
@@ -25,6 +27,7 @@ mod prove;
 mod read;
 mod receipt;
 mod recovery;
+mod statement;
 mod status;
 mod verify;
 mod wipe;
@@ -43,6 +46,9 @@ pub enum Command {
     Read(read::Arguments),
     Receipt(receipt::Arguments),
     List(list::Arguments),
+    Inbox(inbox::Arguments),
+    Find(find::Arguments),
+    Statement(statement::Arguments),
     Export(export::Arguments),
     Cutoff(cutoff::Arguments),
     Prove(prove::Arguments),
@@ -75,6 +81,9 @@ impl Command {
             Self::Read(arguments) => block_on(read::run(arguments)),
             Self::Receipt(arguments) => block_on(receipt::run(arguments)),
             Self::List(arguments) => block_on(list::run(arguments)),
+            Self::Inbox(arguments) => block_on(inbox::run(arguments)),
+            Self::Find(arguments) => block_on(find::run(arguments)),
+            Self::Statement(arguments) => block_on(statement::run(arguments)),
             Self::Export(arguments) => block_on(export::run(arguments)),
             Self::Cutoff(arguments) => block_on(cutoff::run(arguments)),
             Self::Prove(arguments) => block_on(prove::run(arguments)),

@@ -8,7 +8,7 @@ use nuvale_api::epoch_file::read_epochs_from;
 use nuvale_client::{
     CutoffTracker, FileVerifier, InvalidLine, Omissions, ProvedFact, Verdict, VerdictTally,
 };
-use nuvale_types::{Cutoff, Entry, EpochChain};
+use nuvale_types::{Cutoff, Entry, EpochChain, MemberStatement};
 
 use crate::exit::ClassifyError;
 use crate::options::ClusterOption;
@@ -18,7 +18,7 @@ use crate::proof_file::read_document_groups;
 /// Verify receipts, evidence and proofs offline
 #[derive(clap::Args)]
 #[command(after_help = "\
-Exits 1 if any line is invalid, if an input has none, or if a gateway's list is incomplete.
+Exits 1 if any line is invalid, if an input has none, or if a statement or a gateway's list is incomplete.
 The verdict also names what valid lines do not prove: gaps, and leaves without a payload.
 After a proof of `nuvale cutoff`, it says for each receipt whether that is before the cutoff.
 
@@ -38,7 +38,7 @@ pub struct Arguments {
     /// Also exit 1 if there is a gap, or a leaf without a payload
     #[arg(long)]
     require_complete: bool,
-    /// Output of `append`, `receipt`, `list`, `read`, `cutoff`, `evidence` or `prove`; `-` is stdin
+    /// Output of `append`, `receipt`, `list`, `inbox`, `find`, `statement`, `read`, `cutoff`, `evidence` or `prove`; `-` is stdin
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
 }
@@ -120,7 +120,8 @@ impl Verifier {
         progress.inc(verdict.document_count);
         let relation =
             self.cutoffs.record_verdict(&mut verdict, &self.epochs).map(|it| it.to_string());
-        let is_shown = self.shows_facts || matches!(verdict.fact, Some(ProvedFact::Cutoff { .. }));
+        let is_shown = self.shows_facts
+            || matches!(verdict.fact, Some(ProvedFact::Cutoff { .. } | ProvedFact::Statement(_)));
         let fact = is_shown.then(|| describe_fact(&verdict, &self.epochs)).flatten();
         for description in fact.into_iter().chain(relation) {
             progress.suspend(|| print_line(format_args!("{path}:{line_number}: {description}")))?;
@@ -149,9 +150,13 @@ fn describe_fact(verdict: &Verdict, epochs: &EpochChain) -> Option<String> {
             // Both forms escape what a terminal would interpret.
             let payload = str::from_utf8(payload)
                 .map_or_else(|_| format!("{payload:?}"), |text| format!("{text:?}"));
+            let envelope =
+                entry.get_envelope().map(|fields| serde_json::json!(fields.to_envelope()));
+            let envelope =
+                envelope.map_or_else(String::new, |json| format!(", with the envelope {json}"));
             format!(
                 "member {member_id}{name}, stream {stream_id}, sequence {sequence} is at position \
-                 {position} of {ledger}: {payload}"
+                 {position} of {ledger}{envelope}: {payload}"
             )
         }
         ProvedFact::Leaf { position, leaf_hash, .. } => {
@@ -168,6 +173,16 @@ fn describe_fact(verdict: &Verdict, epochs: &EpochChain) -> Option<String> {
         }
         ProvedFact::Cutoff { cutoff: Cutoff { time, checkpoint }, .. } => {
             format!("the ledger has size {} at the cutoff {time}", checkpoint.size)
+        }
+        ProvedFact::Statement(statement) => {
+            let MemberStatement { member_id, sent_count, received_count, since, until, .. } =
+                &**statement;
+            let since =
+                since.as_ref().map_or("the ledger's start".into(), |it| it.cutoff.time.to_string());
+            format!(
+                "member {member_id} sent {sent_count} and received {received_count} entries between {since} and {}",
+                until.cutoff.time
+            )
         }
         ProvedFact::BrokenEnclave { node_id, kind, epoch } => {
             let kind = serde_json::json!(kind);

@@ -1,14 +1,15 @@
 //! The checks of a document that need no neighboring leaf. They run on all cores.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use nuvale_api::files::json::parse_json;
 use nuvale_types::merkle::{verify_consistency, verify_inclusion};
 use nuvale_types::{
-    CutoffProof, Digest, Epoch, EpochChain, EpochProof, EvidenceVerifier, Header, Position,
-    VerifiedCertificate, VerifyError,
+    CutoffProof, Digest, Epoch, EpochChain, EpochProof, EvidenceVerifier, Header, MemberStatement,
+    Position, VerifiedCertificate, VerifyError,
 };
 
 use super::claim::{Claim, Document, LeafContent, TreeClaim, parse_document};
@@ -19,6 +20,8 @@ pub(super) enum Checked {
     Evidence(Box<EvidenceVerifier>),
     Headers(Vec<Header>),
     Cutoff(CutoffProof),
+    /// With the positions that it covers.
+    Statement(Box<MemberStatement>, Range<u64>),
     Leaf {
         position: Position,
         leaf_hash: Digest,
@@ -49,6 +52,12 @@ pub(super) fn check_documents(
         Claim::Cutoff(proof) => {
             proof.verify(epochs).map_err(|error| describe_error(&error, "cutoff", epochs))?;
             Ok(Checked::Cutoff(proof))
+        }
+        Claim::Statement(statement) => {
+            let positions = statement
+                .verify(epochs)
+                .map_err(|error| describe_error(&error, "statement", epochs))?;
+            Ok(Checked::Statement(statement, positions))
         }
         Claim::Leaf { position, leaf_hash, content, enveloped_entry } => {
             enveloped_entry.map_or(Ok(()), |entry| format.check_entry(position, &entry))?;
@@ -133,7 +142,11 @@ fn verify_certificates<'text>(
 ) -> HashMap<&'text str, Result<VerifiedCertificate, VerifyError>> {
     let find_certificate = |document: &Document<'text>| match document.claim {
         Claim::Certified { certificate, .. } => Some(certificate),
-        Claim::Evidence(_) | Claim::Headers(_) | Claim::Cutoff(_) | Claim::Leaf { .. } => None,
+        Claim::Evidence(_)
+        | Claim::Headers(_)
+        | Claim::Cutoff(_)
+        | Claim::Statement(_)
+        | Claim::Leaf { .. } => None,
     };
     let mut certificates: Vec<_> =
         documents.iter().flatten().filter_map(find_certificate).collect();

@@ -8,8 +8,8 @@ use nuvale_types::envelope::EncodedEnvelope;
 use nuvale_types::merkle::RangeProof;
 use nuvale_types::{
     BlockTime, Checkpoint, ConfigurationRecord, Cutoff, CutoffProof, Digest, Entry, Epoch,
-    Evidence, EvidenceKind, Header, MemberId, NodeId, NodeSignature, Position, Salt,
-    SignedStatement, StreamId, StreamKey,
+    Evidence, EvidenceKind, Header, MemberId, MemberStatement, NodeId, NodeSignature, Position,
+    Salt, SignedStatement, StreamId, StreamKey,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -26,6 +26,7 @@ pub(super) enum Claim<'text> {
     /// Linking headers that the preceding evidence omits.
     Headers(Vec<Header>),
     Cutoff(CutoffProof),
+    Statement(Box<MemberStatement>),
     /// A line of `nuvale read`, which a later [`TreeClaim::Range`] proves.
     Leaf {
         position: Position,
@@ -116,6 +117,7 @@ define_fields! {
     first: Box<SignedStatement>,
     second: Box<SignedStatement>,
     headers: Vec<Header>,
+    statement: Box<MemberStatement>,
     #[serde(borrow)] epoch_proofs: &'text RawValue,
 }
 
@@ -143,6 +145,9 @@ impl<'text> Fields<'text> {
         }
         if let Some(headers) = self.headers.take() {
             return Ok(Claim::Headers(headers));
+        }
+        if let Some(statement) = self.statement.take() {
+            return Ok(Claim::Statement(statement));
         }
         if let Some(time) = self.cutoff.take() {
             return Ok(Claim::Cutoff(CutoffProof {

@@ -72,6 +72,12 @@ impl CutoffTracker {
                 self.insert_cutoff(cutoff)?;
                 self.cutoffs_by_open_epoch.entry(epoch).or_default().push(cutoff);
             }
+            // A later line may show that the signers' epoch had ended.
+            ProvedFact::Statement(ref statement) => {
+                for proof in statement.since.iter().chain([&statement.until]) {
+                    self.cutoffs_by_open_epoch.entry(proof.epoch).or_default().push(proof.cutoff);
+                }
+            }
             ProvedFact::Leaf { .. } => self.has_leaves = true,
             _ => {}
         }

@@ -54,11 +54,24 @@ fn join_object_lines<E>(lines: &mut impl Iterator<Item = Result<Line, E>>) -> Re
         && text.len() + content.len() < MAX_DOCUMENT_BYTES
         && text.try_reserve(content.len() + 1).is_ok()
     {
-        // No string of a valid document has a brace.
-        let count_bytes = |brace| content.iter().filter(|&&byte| byte == brace).count();
-        depth = (depth + count_bytes(b'{')).saturating_sub(count_bytes(b'}'));
+        depth = depth.saturating_add_signed(count_braces(&content));
         text.push(b'\n');
         text.extend_from_slice(&content);
     }
     Ok(text.into())
+}
+
+/// The opening braces of `line` less its closing ones, outside its strings. No string spans lines.
+fn count_braces(line: &[u8]) -> isize {
+    let (mut count, mut is_in_string, mut bytes) = (0, false, line.iter());
+    while let Some(byte) = bytes.next() {
+        match (byte, is_in_string) {
+            (b'"', _) => is_in_string = !is_in_string,
+            (b'\\', true) => drop(bytes.next()),
+            (b'{', false) => count += 1,
+            (b'}', false) => count -= 1,
+            _ => {}
+        }
+    }
+    count
 }

@@ -8,13 +8,14 @@ mod cutoffs;
 mod evidence;
 mod groups;
 mod lists;
+mod statements;
 mod tally;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use nuvale_types::merkle::{LeafRun, RangeProof};
 use nuvale_types::{
-    Checkpoint, Cutoff, CutoffProof, Digest, Entry, Epoch, EpochChain, EvidenceKind, NodeId,
-    Position, Receipt, StreamKey, VerifiedCertificate, VerifyError,
+    Checkpoint, Cutoff, CutoffProof, Digest, Entry, Epoch, EpochChain, EvidenceKind,
+    MemberStatement, NodeId, Position, Receipt, StreamKey, VerifiedCertificate, VerifyError,
 };
 
 use self::check::{Checked, check_documents};
@@ -25,6 +26,8 @@ use self::evidence::OpenEvidence;
 pub use self::groups::{Line, MAX_DOCUMENT_BYTES, read_document_group};
 use self::lists::ListChecker;
 pub use self::lists::{ListPart, ListWriter};
+use self::statements::OpenStatement;
+pub use self::statements::format_statement_line;
 pub use self::tally::{InvalidLine, VerdictTally};
 
 /// What a valid receipt or proof shows.
@@ -58,6 +61,8 @@ pub enum ProvedFact {
         /// Of its signers.
         epoch: Epoch,
     },
+    /// Its receipts follow as facts of their own. If any is missing, a later verdict says so.
+    Statement(Box<MemberStatement>),
     BrokenEnclave {
         node_id: NodeId,
         kind: EvidenceKind,
@@ -112,7 +117,14 @@ pub fn verify_lines(epochs: &mut EpochChain, lines: &[impl AsRef<[u8]> + Sync]) 
     let mut verifier = FileVerifier::default();
     let verdicts = verifier.record_results((1..).zip(check_documents(epochs, lines)));
     let mut results = Vec::with_capacity(lines.len());
-    for Verdict { document_count, result, .. } in verdicts.into_iter().chain(verifier.finish()) {
+    for Verdict { line_number, document_count, result, .. } in
+        verdicts.into_iter().chain(verifier.finish())
+    {
+        // The first line of an incomplete statement has a result already.
+        if document_count == 0 {
+            results[line_number as usize - 1] = result;
+            continue;
+        }
         let copy_result = |_| result.as_ref().cloned().map_err(|error| anyhow!("{error:#}"));
         results.extend((1..document_count).map(copy_result));
         results.push(result);
@@ -128,6 +140,7 @@ pub struct FileVerifier {
     open_evidence: Option<OpenEvidence>,
     /// Present if the file's lists must be complete, until a line is invalid. That line may be any list's.
     list_checker: Option<ListChecker>,
+    open_statement: Option<OpenStatement>,
 }
 
 /// Leaves that wait for their checkpoint.
@@ -169,6 +182,31 @@ impl FileVerifier {
     /// Call it at the end of the file. Returns the verdict on leaves that no checkpoint follows, or on
     /// evidence that lacks linking headers.
     pub fn finish(&mut self) -> Option<Verdict> {
+        self.end_statement("its receipts end early").or_else(|| self.finish_read_or_evidence())
+    }
+
+    /// The verdict counts no document, because the statement's lines have verdicts of their own.
+    fn end_statement(&mut self, cause: impl std::fmt::Display) -> Option<Verdict> {
+        let statement = self.open_statement.take()?;
+        let (line_number, result) = (statement.line_number, Err(statement.build_error(cause)));
+        Some(Verdict { line_number, document_count: 0, result, fact: None })
+    }
+
+    /// Returns a verdict if a statement is open, and `checked` is not its next receipt.
+    fn continue_statement(&mut self, checked: &anyhow::Result<Checked>) -> Option<Verdict> {
+        let statement = self.open_statement.as_mut()?;
+        let result = match checked {
+            Ok(Checked::Certified {
+                claim: TreeClaim::Inclusion { position, entry: Some(entry), .. },
+                ..
+            }) => statement.push_entry(*position, entry),
+            _ => Err(anyhow!("a line is no valid receipt")),
+        };
+        self.open_statement.take_if(|statement| result.is_ok() && statement.is_complete());
+        self.end_statement(result.err()?)
+    }
+
+    fn finish_read_or_evidence(&mut self) -> Option<Verdict> {
         if let Some(evidence) = self.open_evidence.take() {
             return Some(evidence.into_verdict());
         }
@@ -204,7 +242,13 @@ impl FileVerifier {
     ) -> Vec<Verdict> {
         let mut verdicts = Vec::new();
         for (line_number, checked) in results {
+            verdicts.extend(self.continue_statement(&checked));
             let (result, fact) = match checked {
+                Ok(Checked::Statement(statement, positions)) => {
+                    let opened = OpenStatement::new(line_number, &statement, positions);
+                    self.open_statement = Some(opened).filter(|it| !it.is_complete());
+                    (Ok(None), Some(ProvedFact::Statement(statement)))
+                }
                 Ok(Checked::Leaf { position, leaf_hash, content }) => {
                     verdicts.extend(self.push_leaf(line_number, position, leaf_hash, content));
                     continue;
@@ -241,7 +285,7 @@ impl FileVerifier {
                 },
                 Err(error) => (Err(error), None),
             };
-            verdicts.extend(self.finish());
+            verdicts.extend(self.finish_read_or_evidence());
             verdicts.push(Verdict { line_number, document_count: 1, result, fact });
         }
         verdicts

@@ -20,6 +20,9 @@ pub struct VerdictTally {
     error_count: u64,
     #[serde(skip)]
     coverage: Coverage,
+    /// The receipts that a statement still expects. It proves that their gaps are no omissions.
+    #[serde(skip)]
+    statement_entry_count: u64,
 }
 
 #[derive(Serialize)]
@@ -34,6 +37,13 @@ impl VerdictTally {
         let Verdict { line_number, document_count, result, fact } = verdict;
         self.line_count += document_count;
         match fact {
+            Some(ProvedFact::Statement(statement)) => {
+                self.statement_entry_count =
+                    statement.sent_count.saturating_add(statement.received_count);
+            }
+            Some(ProvedFact::Leaf { .. }) if self.statement_entry_count > 0 => {
+                self.statement_entry_count -= 1
+            }
             Some(ProvedFact::Leaf { entry: Some(entry), .. }) => {
                 let stream = StreamKey { member_id: entry.member_id, stream_id: entry.stream_id };
                 self.coverage
@@ -47,6 +57,7 @@ impl VerdictTally {
             _ => {}
         }
         let error = result.err()?;
+        self.statement_entry_count = 0;
         self.invalid_count += document_count;
         self.error_count += 1;
         (self.error_count <= MAX_REPORTED_ERRORS).then(|| {

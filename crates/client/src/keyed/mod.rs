@@ -6,6 +6,7 @@
 //! are looked up again. So a key commits only directly after a prefix of the stream that lacks it.
 
 mod lookup;
+mod record;
 mod repeats;
 mod rounds;
 
@@ -19,6 +20,7 @@ use nuvale_types::{Envelope, EnvelopeError, StreamKey};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
+pub use self::record::KeyedRecord;
 pub use self::repeats::KeyedEntry;
 use self::repeats::KeyedRequest;
 use self::rounds::Rounds;

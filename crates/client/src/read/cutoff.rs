@@ -1,11 +1,12 @@
 //! T5: collects the signatures that prove the ledger's size at a time.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use nuvale_api::proto;
 use nuvale_types::encoding::decode;
-use nuvale_types::{BlockTime, Cutoff, CutoffProof, Epoch, NodeSignature};
+use nuvale_types::{BlockTime, Committee, Cutoff, CutoffProof, Epoch, NodeSignature};
 use parking_lot::Mutex;
 
 use super::times::{TimeRange, convert_to_timestamp_ms, require_size};
@@ -45,6 +46,24 @@ impl Client {
 }
 
 impl Node {
+    /// Fails unless `epoch`, in which this node has signed, is the newest known one.
+    pub(super) async fn get_newest_committee(
+        &self,
+        epoch: Epoch,
+    ) -> Result<Arc<Committee>, NodeError> {
+        if epoch > self.client.cluster().get_committee().epoch() {
+            self.clone().fetch_epochs().await?;
+        }
+        let committee = self.client.cluster().get_committee();
+        if epoch != committee.epoch() {
+            let expected = committee.epoch();
+            return Err(NodeError::Unavailable(format!(
+                "its epoch is {epoch}, expected {expected}"
+            )));
+        }
+        Ok(committee)
+    }
+
     /// Returns only a valid signature of the newest known epoch.
     async fn fetch_cutoff(
         mut self,
@@ -56,16 +75,7 @@ impl Node {
         };
         let response = self.rpc.get_cutoff(request).await?.into_inner();
         let epoch = Epoch(response.epoch);
-        if epoch > self.client.cluster().get_committee().epoch() {
-            self.clone().fetch_epochs().await?;
-        }
-        let committee = self.client.cluster().get_committee();
-        if epoch != committee.epoch() {
-            let expected = committee.epoch();
-            return Err(NodeError::Unavailable(format!(
-                "its epoch is {epoch}, expected {expected}"
-            )));
-        }
+        let committee = self.get_newest_committee(epoch).await?;
         let cutoff = Cutoff { time, checkpoint: decode(&response.checkpoint)? };
         let signed = NodeSignature { node_id: self.id, signature: decode(&response.signature)? };
         cutoff.verify_signature(&committee, &signed)?;

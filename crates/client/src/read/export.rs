@@ -204,7 +204,7 @@ pub enum RowFormat {
 
 pub const CSV_HEADER: &str = "position,recorded_at,member_id,stream_id,sequence,payload_base64";
 
-/// Appends one line per entry. No value has a character that JSON or CSV must escape.
+/// Appends one line per entry. Only JSON has the envelope, and no other value has a character to escape.
 pub fn format_rows(rows: &[DatedEntry], format: RowFormat, buffer: &mut Vec<u8>) {
     let mut payload = String::new();
     for block in rows.chunk_by(|left, right| left.block_time == right.block_time) {
@@ -215,11 +215,18 @@ pub fn format_rows(rows: &[DatedEntry], format: RowFormat, buffer: &mut Vec<u8>)
             BASE64_STANDARD.encode_string(&entry.payload, &mut payload);
             // A spreadsheet evaluates a cell that starts with `+`. No UTF-8 text is encoded so.
             let quote = if payload.starts_with('+') { "'" } else { "" };
+            let envelope =
+                entry.get_envelope().filter(|_| format == RowFormat::JsonLines).map(|fields| {
+                    let json =
+                        serde_json::to_string(&fields.to_envelope()).expect("it is valid JSON");
+                    format!("\"envelope\":{json},")
+                });
+            let envelope = envelope.unwrap_or_default();
             let result = match format {
                 RowFormat::JsonLines => writeln!(
                     buffer,
                     "{{\"position\":{position},\"recorded_at\":\"{time}\",\"member_id\":{member_id},\
-                     \"stream_id\":{stream_id},\"sequence\":{sequence},\"payload_base64\":\"{payload}\"}}"
+                     \"stream_id\":{stream_id},\"sequence\":{sequence},{envelope}\"payload_base64\":\"{payload}\"}}"
                 ),
                 RowFormat::Csv => writeln!(
                     buffer,

@@ -75,6 +75,16 @@ impl SelectionReader {
         }
     }
 
+    /// `positions` are committed, and the client's key may read them.
+    pub(super) fn from_inbox_positions(
+        client: &Client,
+        member_id: MemberId,
+        positions: Range<u64>,
+    ) -> Self {
+        let reader = client.read_inbox(member_id, Position(0), TimeRange::default());
+        Self { ranges: Some([positions].into()), ..reader }
+    }
+
     async fn find_ranges(&self) -> Result<VecDeque<Range<u64>>, Error> {
         let client = &self.client;
         match &self.selector {

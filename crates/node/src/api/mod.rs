@@ -6,6 +6,7 @@ mod authentication;
 mod call;
 mod challenge;
 mod connection;
+mod entry_counts;
 mod envelopes;
 mod evidence;
 mod framed;
@@ -164,6 +165,16 @@ impl Ledger for Service {
         let call = Call::start(&self.served, &request)?;
         let (requester, request) = (&self.block_requester, request.into_inner());
         Ok(Response::new(times::get_cutoff(call, requester, &self.host_key, request).await?))
+    }
+
+    async fn get_entry_counts(
+        &self,
+        request: Request<GetEntryCountsRequest>,
+    ) -> Reply<GetEntryCountsResponse> {
+        let call = Call::start(&self.served, &request)?;
+        Ok(Response::new(
+            entry_counts::get_entry_counts(call, &self.host_key, request.into_inner()).await?,
+        ))
     }
 
     async fn get_consistency_proof(

@@ -68,12 +68,17 @@ impl LedgerReader<'_> {
         {
             let end = self.find_first_position(run, time_ms)?;
             if end > run.positions.start {
-                let hashes = Subtree::cover_range(0..end).map(|it| self.get_subtree_hash(it));
-                let frontier = Frontier::from_hashes(end, hashes.collect::<Result<_, _>>()?);
-                return Ok(frontier.expect("the subtrees cover the size").compute_checkpoint());
+                return self.compute_checkpoint(end);
             }
         }
         Ok(Checkpoint::empty())
+    }
+
+    /// Of the first `size` leaves.
+    pub fn compute_checkpoint(self, size: u64) -> Result<Checkpoint, StorageError> {
+        let hashes = Subtree::cover_range(0..size).map(|it| self.get_subtree_hash(it));
+        let frontier = Frontier::from_hashes(size, hashes.collect::<Result<_, _>>()?);
+        Ok(frontier.expect("the subtrees cover the size").compute_checkpoint())
     }
 
     /// The first position of `run` whose block time is at least `time_ms`, or its end.

@@ -56,20 +56,24 @@ impl Input {
 
     /// Returns the number of entries, or 0 for the lines of a pipe.
     pub fn check_regular_files(&self, limits: EntryLimits) -> anyhow::Result<usize> {
-        let is_regular = |path: &Path| !is_stdin(path) && path.is_file();
         let result = match self {
-            Self::Files(paths) => (paths.iter().enumerate().filter(|(_, path)| is_regular(path)))
-                .try_for_each(|(index, path)| {
-                    read_file(path, limits.get_max_bytes(index)).map(drop)
-                })
-                .map(|()| paths.len()),
-            Self::Lines(path) if is_regular(path) => {
+            Self::Files(paths) => (paths
+                .iter()
+                .enumerate()
+                .filter(|(_, path)| is_regular_file(path)))
+            .try_for_each(|(index, path)| read_file(path, limits.get_max_bytes(index)).map(drop))
+            .map(|()| paths.len()),
+            Self::Lines(path) if is_regular_file(path) => {
                 read_lines(path.clone(), limits)?.map(|line| line.map(|_| 1)).sum()
             }
             Self::Lines(_) => Ok(0),
         };
         result.context("nothing was appended")
     }
+}
+
+pub fn is_regular_file(path: &Path) -> bool {
+    !is_stdin(path) && path.is_file()
 }
 
 fn read_file(path: &Path, max_entry_bytes: usize) -> anyhow::Result<Bytes> {

@@ -4,6 +4,7 @@
 //! order. A budget of bytes between the two bounds memory, also when stdout is slow.
 
 mod input;
+mod keyed;
 mod tally;
 
 use std::path::PathBuf;
@@ -11,17 +12,19 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use bytes::Bytes;
-use futures::future::{Either, Ready, ready};
+use futures::future::{BoxFuture, Either, ready};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use nuvale_client::{
-    AppendError, Client, CommittedEntry, EntryLimits, PendingAppend, StreamOptions, StreamWriter,
+    AppendError, Client, CommittedEntry, EntryLimits, Envelope, PendingAppend, Rejection,
+    StreamOptions, StreamWriter,
 };
-use nuvale_types::StreamId;
+use nuvale_types::{MemberId, StreamId};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 
 use self::input::{Input, OversizedEntry, Payloads};
+use self::keyed::{Repeats, number_entries, queue_keyed_entries, read_records};
 use self::tally::Tally;
 use crate::options::ClientOptions;
 use crate::output::start_progress_counter;
@@ -39,19 +42,33 @@ const MAX_GROUP_ENTRIES: usize = 16_384;
 #[command(after_help = "\
 Prints one receipt per line of JSON, in input order. Exit code 3 means that entries without a
 receipt may be committed. If the stream has no other writer, --first-sequence makes the command
-safe to repeat.
+safe to repeat. With an idempotency key, it is safe to repeat on any machine for at least 7 days:
+a repeat prints the original receipt, and says so on stderr.
 
 Examples:
   nuvale append payment-1.xml payment-2.xml > receipts.jsonl
   echo 'pay 100 EUR' | nuvale append --lines -
-  nuvale append --stream 7 --first-sequence 0 --lines day.txt")]
+  nuvale append --stream 7 --first-sequence 0 --lines day.txt
+  nuvale append --to 7 --idempotency-key order-1042 --reference UETR pacs.008.xml")]
 pub struct Arguments {
     /// Files to append, each as one entry, byte for byte
-    #[arg(value_name = "FILE", required_unless_present = "lines", conflicts_with = "lines")]
+    #[arg(value_name = "FILE", required_unless_present_any = ["lines", "records"], conflicts_with = "lines")]
     files: Vec<PathBuf>,
     /// Append each non-empty line of FILE, without its line end; `-` is stdin
     #[arg(long, value_name = "FILE")]
     lines: Option<PathBuf>,
+    /// Append each line of FILE, a JSON object with idempotency_key, payload_base64, and optionally recipients and reference
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["files", "lines", "to", "reference", "idempotency_key", "stream", "first_sequence"])]
+    records: Option<PathBuf>,
+    /// A member that may read the entries, and gets them in its inbox; repeatable, up to 4
+    #[arg(long, value_name = "MEMBER", value_delimiter = ',')]
+    to: Vec<MemberId>,
+    /// Text of up to 255 bytes by which `nuvale find` finds the entries, such as a UETR
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<String>,
+    /// Append at most once under this key of up to 255 bytes. Further entries get KEY/2, KEY/3 and so on
+    #[arg(long, value_name = "KEY", conflicts_with_all = ["stream", "first_sequence"])]
+    idempotency_key: Option<String>,
     /// The member's stream, within which entries keep their order
     #[arg(long, value_name = "N", default_value = "0")]
     stream: StreamId,
@@ -64,24 +81,72 @@ pub struct Arguments {
 
 /// A queued entry and its share of [`MAX_PENDING_BYTES`], or the input error that ends the queue.
 type QueueItem = anyhow::Result<(EntryOutcome, OwnedSemaphorePermit)>;
-type EntryOutcome = Either<PendingAppend, Ready<Result<CommittedEntry, AppendError>>>;
+type EntryOutcome = Either<PendingAppend, BoxFuture<'static, Result<CommittedEntry, AppendError>>>;
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { files, lines, stream, first_sequence, client } = arguments;
-    let input = Input::open(files, lines)?;
+    let Arguments {
+        files,
+        lines,
+        records,
+        to,
+        reference,
+        idempotency_key,
+        stream,
+        first_sequence,
+        client,
+    } = arguments;
+    let input = Input::open(files, lines.or(records.clone()))?;
+    let envelope = Envelope { recipients: to, idempotency_key, reference };
     let mut session = Session::open(&client).await?;
-    let options = StreamOptions { first_sequence, ..Default::default() };
+    let envelope_bytes =
+        session.client.check_envelope(&envelope).await.map_err(convert_rejection)?;
+    if records.is_some() || envelope.idempotency_key.is_some() {
+        let writer = session.client.open_keyed_writer().await?;
+        let entries = match records {
+            Some(path) => read_records(&session.client, path).await?,
+            None => number_entries(&session.client, input, envelope).await?,
+        };
+        let repeats = Arc::<Repeats>::default();
+        let queue = start_input_thread({
+            let repeats = repeats.clone();
+            move |sender| queue_keyed_entries(entries, writer, repeats, sender)
+        })?;
+        let result = print_outcomes(&mut session, queue, Tally::for_keyed_entries()).await;
+        repeats.print_summary();
+        return result;
+    }
+    let options = StreamOptions { first_sequence, accepts_envelopes: true, ..Default::default() };
     let writer = session.client.open_stream_on_pinned_node(stream, options).await?;
-    let limits = check_input(&session.client, &input, &writer, first_sequence).await?;
+    let limits =
+        check_input(&session.client, &input, &writer, first_sequence, envelope_bytes).await?;
     let payloads = input.into_checked_payloads(limits)?;
 
     let tally = Tally::new(stream, writer.first_sequence().ok(), first_sequence.is_some());
-    let (sender, queue) = mpsc::channel(MAX_PENDING_BYTES / ENTRY_OVERHEAD_BYTES);
-    let (runtime, client) = (Handle::current(), session.client.clone());
-    std::thread::Builder::new()
-        .spawn(move || runtime.block_on(queue_entries(&client, payloads, &writer, &sender)))
-        .context("cannot start the input thread; no entry was sent")?;
+    let client = session.client.clone();
+    let queue = start_input_thread(async move |sender| {
+        queue_entries(&client, &envelope, payloads, &writer, &sender).await
+    })?;
     print_outcomes(&mut session, queue, tally).await
+}
+
+/// Keeps the exit code of an unavailable cluster.
+fn convert_rejection(rejection: Rejection) -> anyhow::Error {
+    let error = match rejection {
+        Rejection::NotSent(cause) => anyhow::Error::new(cause),
+        rejection => rejection.into(),
+    };
+    error.context("nothing was appended")
+}
+
+fn start_input_thread<Input: Future<Output = ()>>(
+    queue_input: impl FnOnce(mpsc::Sender<QueueItem>) -> Input + Send + 'static,
+) -> anyhow::Result<mpsc::Receiver<QueueItem>> {
+    let (sender, queue) = mpsc::channel(MAX_PENDING_BYTES / ENTRY_OVERHEAD_BYTES);
+    let runtime = Handle::current();
+    std::thread::Builder::new()
+        .spawn(move || runtime.block_on(queue_input(sender)))
+        .context("cannot start the input thread; no entry was sent")?;
+    Ok(queue)
 }
 
 /// Checks the regular files of `input` against the current epoch's limits, and returns those.
@@ -90,16 +155,20 @@ async fn check_input(
     input: &Input,
     writer: &StreamWriter,
     first_sequence: Option<u64>,
+    envelope_bytes: usize,
 ) -> anyhow::Result<EntryLimits> {
     let Some(first_sequence) = first_sequence else {
         // The search for the head has just revealed the epoch.
-        let limits = client.cluster().get_entry_limits(0);
+        let limits = client.cluster().get_entry_limits(0).reserve_bytes(envelope_bytes);
         return input.check_regular_files(limits).map(|_| limits);
     };
     client.refresh_epochs().await?;
     loop {
         let max_entry_bytes = client.cluster().get_max_entry_bytes();
-        let limits = client.fetch_entry_limits(writer.stream(), first_sequence).await?;
+        let limits = client
+            .fetch_entry_limits(writer.stream(), first_sequence)
+            .await?
+            .reserve_bytes(envelope_bytes);
         if let entry_count @ 2.. = input.check_regular_files(limits)? {
             let last_sequence = first_sequence.saturating_add(entry_count as u64 - 1);
             let result = client.confirm_entry_limit(writer.stream(), last_sequence).await;
@@ -123,6 +192,7 @@ async fn recheck_entry(client: &Client, error: anyhow::Error) -> anyhow::Result<
 /// Blocks its thread on the input. Stops when `queue` is closed.
 async fn queue_entries(
     client: &Client,
+    envelope: &Envelope,
     payloads: Payloads,
     writer: &StreamWriter,
     queue: &mpsc::Sender<QueueItem>,
@@ -132,10 +202,12 @@ async fn queue_entries(
     for payload in payloads {
         // Reserving first guarantees that every appended entry has its outcome reported.
         let Ok(slot) = queue.reserve().await else { return };
-        let payload = match ready(payload).or_else(|error| recheck_entry(client, error)).await {
-            Ok(payload) => payload,
-            Err(error) => return slot.send(Err(error)),
-        };
+        let checked = ready(payload).or_else(|error| recheck_entry(client, error));
+        let payload =
+            match checked.and_then(|it| client.encode_entry(envelope, it).err_into()).await {
+                Ok(payload) => payload,
+                Err(error) => return slot.send(Err(error)),
+            };
         let cost = (payload.len() + ENTRY_OVERHEAD_BYTES) as u32;
         let permit =
             budget.clone().acquire_many_owned(cost).await.expect("the budget is never closed");
@@ -144,7 +216,7 @@ async fn queue_entries(
         let outcome = tokio::task::unconstrained(&mut pending).now_or_never();
         let has_failed = matches!(outcome, Some(Err(_)));
         slot.send(Ok((
-            outcome.map_or(Either::Left(pending), |it| Either::Right(ready(it))),
+            outcome.map_or(Either::Left(pending), |it| Either::Right(ready(it).boxed())),
             permit,
         )));
         if has_failed {

@@ -3,6 +3,7 @@
 use anyhow::anyhow;
 use nuvale_client::{AppendError, Rejection};
 use nuvale_types::StreamId;
+use nuvale_types::envelope::KEYED_STREAM_ID;
 
 use crate::exit::UnavailableError;
 
@@ -22,6 +23,7 @@ pub struct Tally {
     /// Where the writer started. With `--node`, only the first commit shows that.
     first_sequence: Option<u64>,
     has_fixed_sequences: bool,
+    is_keyed: bool,
     /// Whether the committed entries are the first of the input and are numbered consecutively
     /// from `first_sequence`. Otherwise the stream may have another writer.
     is_repeatable: bool,
@@ -45,12 +47,17 @@ impl Tally {
             stream_id,
             first_sequence,
             has_fixed_sequences,
+            is_keyed: false,
             is_repeatable: true,
             has_output_failed: false,
             entry_count: 0,
             ranges: Vec::new(),
             first_error: None,
         }
+    }
+
+    pub fn for_keyed_entries() -> Self {
+        Self { is_keyed: true, ..Self::new(KEYED_STREAM_ID, None, true) }
     }
 
     pub fn record_commit(&mut self, sequence: u64) {
@@ -140,6 +147,10 @@ impl Tally {
 
     /// How to finish the input without appending an entry twice.
     fn build_hint(&self, error: &anyhow::Error) -> Option<String> {
+        if self.is_keyed {
+            return (self.count_entries(Outcome::Unknown) > 0)
+                .then(|| "it is safe to repeat the command".into());
+        }
         let Self { stream_id, first_sequence, .. } = self;
         let list = format!("`nuvale list --stream {stream_id}`");
         if matches!(error.downcast_ref(), Some(Rejection::SequenceConflict { .. })) {

@@ -94,12 +94,30 @@ pub struct ListChecker {
     groups: BTreeMap<ListKey, ListGroup>,
     /// The first line outside a list that follows fewer lines than its count marker states.
     startless_line_number: Option<u64>,
+    /// The first line and the line count of an open list without indexes.
+    unindexed_list: Option<(u64, u64)>,
+    /// The first line of the first such list that is incomplete.
+    unindexed_defect: Option<u64>,
 }
 
 impl ListChecker {
     /// `line` is valid. Only the `checkpoint` line of a read has no `index`.
     pub fn record_line(&mut self, line_number: u64, line: &[u8], key: ListKey, index: Option<u64>) {
         let markers = Markers::parse_line(line);
+        if markers.is_start
+            && let Some((start, _)) = self.unindexed_list.take()
+        {
+            self.unindexed_defect.get_or_insert(start);
+        }
+        let started = markers.is_unindexed_start.then_some((line_number, 0));
+        if let Some((start, count)) = self.unindexed_list.take().or(started) {
+            if !markers.is_end {
+                self.unindexed_list = Some((start, count + 1));
+            } else if markers.preceding_count.unwrap_or(0) != count {
+                self.unindexed_defect.get_or_insert(start);
+            }
+            return;
+        }
         let group = self.groups.entry(key).or_default();
         match index {
             Some(index) => group.record_index(line_number, index, markers),
@@ -125,6 +143,9 @@ impl ListChecker {
                 "the list that has this line is incomplete: it lacks earlier lines".into(),
             )
         }));
+        let unindexed_defect = self.unindexed_defect.or(self.unindexed_list.unzip().0);
+        let defect = "the list that starts on this line is incomplete: request it again";
+        defects.extend(unindexed_defect.map(|line_number| (line_number, defect.into())));
         for (key, mut group) in self.groups {
             group.interrupt_list(0);
             let lists = group.interrupted_lists.into_iter();

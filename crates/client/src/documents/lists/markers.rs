@@ -2,6 +2,8 @@
 
 /// Precedes the first line.
 pub const START_MARKER: &[u8] = b" \t ";
+/// Replaces [`START_MARKER`] in a list whose lines have no common index, such as an inbox.
+pub const UNINDEXED_START_MARKER: &[u8] = b" \t  ";
 /// Replaces the last brace of the last line.
 pub const END_MARKER: &[u8] = b" \t }";
 /// Precedes the last line, and each line after a gap. The number of earlier lines of the list
@@ -17,6 +19,7 @@ pub fn format_count_marker(preceding_count: u64) -> Vec<u8> {
 #[derive(Clone, Copy)]
 pub struct Markers {
     pub is_start: bool,
+    pub is_unindexed_start: bool,
     /// Present if the line has a count marker.
     pub preceding_count: Option<u64>,
     pub is_end: bool,
@@ -31,6 +34,7 @@ impl Markers {
         };
         Self {
             is_start: line.starts_with(START_MARKER),
+            is_unindexed_start: line.starts_with(UNINDEXED_START_MARKER),
             preceding_count: line.strip_prefix(COUNT_MARKER).map(parse_digits),
             is_end: line.trim_ascii_end().ends_with(END_MARKER),
         }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::markers::{END_MARKER, START_MARKER, format_count_marker};
+use super::markers::{END_MARKER, START_MARKER, UNINDEXED_START_MARKER, format_count_marker};
 
 /// The last bytes of every line.
 const LINE_SUFFIX: &[u8] = b"}\n";
@@ -22,9 +22,15 @@ pub struct ListWriter {
     held_text: Vec<u8>,
     line_count: u64,
     next_index: u64,
+    ignores_indexes: bool,
 }
 
 impl ListWriter {
+    /// For receipts of several streams, or in any order. Only their number is checked.
+    pub fn without_indexes() -> Self {
+        Self { ignores_indexes: true, ..Self::default() }
+    }
+
     /// Returns the text to write.
     pub fn push_part(&mut self, part: &ListPart) -> Vec<u8> {
         if part.text.is_empty() {
@@ -32,8 +38,8 @@ impl ListWriter {
         }
         let mut text = std::mem::take(&mut self.held_text);
         if self.line_count == 0 {
-            text.extend(START_MARKER);
-        } else if self.next_index < part.indexes.start {
+            text.extend(if self.ignores_indexes { UNINDEXED_START_MARKER } else { START_MARKER });
+        } else if !self.ignores_indexes && self.next_index < part.indexes.start {
             text.extend(format_count_marker(self.line_count));
         }
         text.extend(&part.text);

@@ -2,8 +2,11 @@
 
 use nuvale_api::encode_hashes;
 use nuvale_api::proto::{self, select_entries_request::Selector};
+use nuvale_types::encoding::encode;
 use nuvale_types::envelope::{KEYED_STREAM_ID, KeyDigest};
-use nuvale_types::{Digest, Entry, MemberId, Position};
+use nuvale_types::fixtures::derive_host_key;
+use nuvale_types::merkle::{Frontier, SubtreeSource};
+use nuvale_types::{Digest, Entry, EntryCounts, MemberId, NodeId, Position};
 
 use super::MockLedger;
 
@@ -53,6 +56,44 @@ impl MockLedger {
                 .map_or(positions.end.min(self.get_size()), |run| run.first_position + 1),
             runs,
             ..Default::default()
+        }
+    }
+
+    /// For a ledger in which only `STREAM` has entries.
+    pub fn sign_entry_counts(
+        &self,
+        request: proto::GetEntryCountsRequest,
+        node_id: NodeId,
+        is_selected: impl Fn(u64, bool) -> bool,
+    ) -> proto::GetEntryCountsResponse {
+        let (start, size) = (request.from_position, request.freshness.unwrap().min_size);
+        let selection = proto::SelectEntriesRequest {
+            selector: Some(Selector::RecipientId(request.member_id)),
+            from_position: start,
+            until_position: size,
+            max_count: u64::MAX,
+            requests_count: true,
+            ..Default::default()
+        };
+        let received_count = self.select_entries(selection, is_selected).count;
+        let end = Frontier::from_hashes(size, self.tree.get_range_hashes(0..size).unwrap())
+            .unwrap()
+            .compute_checkpoint();
+        let counts = EntryCounts {
+            member_id: MemberId(request.member_id),
+            start,
+            end,
+            sent_count: size - start,
+            received_count,
+        };
+        let signature =
+            derive_host_key(node_id).sign(&counts.encode_signed_bytes(&self.get_committee()));
+        let sent = vec![proto::SequenceRange { stream_id: 0, start, end: size }];
+        proto::GetEntryCountsResponse {
+            epoch: 0,
+            sent,
+            received_count,
+            signature: encode(&signature).into(),
         }
     }
 

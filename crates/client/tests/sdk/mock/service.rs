@@ -253,6 +253,21 @@ impl Ledger for MockService {
         Ok(Response::new(self.get_ledger()?.lock().select_entries(request, is_selected)))
     }
 
+    async fn get_entry_counts(
+        &self,
+        request: Request<GetEntryCountsRequest>,
+    ) -> Answer<GetEntryCountsResponse> {
+        let behavior = self.get_behavior();
+        let is_selected = |position, is_match: bool| {
+            is_match != matches!(&behavior, Behavior::InvertSelection(it) if it.contains(&position))
+        };
+        Ok(Response::new(self.get_ledger()?.lock().sign_entry_counts(
+            request.into_inner(),
+            self.0.id,
+            is_selected,
+        )))
+    }
+
     async fn find_keys(&self, request: Request<FindKeysRequest>) -> Answer<FindKeysResponse> {
         let mut request = request.into_inner();
         request.is_length_exact |= matches!(self.get_behavior(), Behavior::OutdateKeys);

@@ -7,7 +7,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use nuvale_types::merkle::{Frontier, Subtree, SubtreeSource};
 use nuvale_types::{Digest, StreamKey};
 
 use super::memtable::Memtable;
@@ -96,10 +95,7 @@ impl Maintenance {
     }
 
     fn compute_root(&self, size: u64) -> Result<Digest, StorageError> {
-        let reader = self.ledger.get_reader();
-        let hashes = Subtree::cover_range(0..size).map(|subtree| reader.get_subtree_hash(subtree));
-        let frontier = Frontier::from_hashes(size, hashes.collect::<Result<_, _>>()?);
-        Ok(frontier.expect("the subtrees cover the size").compute_checkpoint().root)
+        Ok(self.ledger.get_reader().compute_checkpoint(size)?.root)
     }
 
     /// Keeps the runs of a prefix of the present log, and durably removes all others before any is written. So

@@ -1,0 +1,164 @@
+//! The routes that append with idempotency keys.
+
+use std::sync::Arc;
+
+use axum::extract::{Query, Request, State};
+use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use nuvale_client::{
+    Envelope, KeyedEntry, KeyedRecord, LineReader, ListPart, ListWriter, Rejection, format_receipts,
+};
+use nuvale_types::envelope::KEYED_STREAM_ID;
+
+use crate::appends::{
+    ENTRY_OVERHEAD_BYTES, MAX_BODY_BYTES, MAX_ENTRIES_PER_REQUEST, RECEIPTS_PER_CHUNK,
+    check_entry_count,
+};
+use crate::body::read_body;
+use crate::budget::Reservation;
+use crate::envelope_query::{EnvelopeQuery, IDEMPOTENCY_KEY, refuse_key_header};
+use crate::error::{ApiError, ErrorCode};
+use crate::request_log::{AppendSummary, RequestRecord};
+use crate::responses::{JsonLine, mark_list_with, stream_lines};
+use crate::routes::{Gateway, Parsed};
+
+/// The quotes of a structured field (RFC 9651) are not part of the key.
+fn parse_key_header(headers: &HeaderMap) -> Result<String, ApiError> {
+    let key = match Vec::from_iter(headers.get_all(IDEMPOTENCY_KEY))[..] {
+        [value] => str::from_utf8(value.as_bytes()).ok(),
+        _ => None,
+    };
+    let key = key.ok_or_else(|| {
+        ErrorCode::InvalidRequest.with_message("expected one Idempotency-Key header, in UTF-8")
+    })?;
+    Ok(key.strip_prefix('"').and_then(|key| key.strip_suffix('"')).unwrap_or(key).into())
+}
+
+pub async fn post_entry(
+    State(gateway): State<Arc<Gateway>>,
+    query: Parsed<Query<EnvelopeQuery>>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let parse_envelope = || {
+        let idempotency_key = Some(parse_key_header(request.headers())?);
+        Ok::<_, ApiError>(Envelope { idempotency_key, ..query?.0.into_envelope()? })
+    };
+    let envelope = parse_envelope().map_err(|error| error.with_append_outcome(0))?;
+    let (entries, _reservation) =
+        append_entries(gateway, request, |body| Ok(vec![(envelope, body)])).await?;
+    let KeyedEntry { entry, is_repeat } = &entries[0];
+    Ok(([("idempotent-replayed", is_repeat.to_string())], JsonLine(entry.build_receipt()))
+        .into_response())
+}
+
+pub async fn post_records(
+    State(gateway): State<Arc<Gateway>>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    refuse_key_header(&request, "each line has its own idempotency_key")
+        .map_err(|error| error.with_append_outcome(0))?;
+    if request.uri().query().is_some() {
+        let error = ErrorCode::InvalidRequest
+            .with_message("this route has no query parameter: each line has its own envelope");
+        return Err(error.with_append_outcome(0));
+    }
+    let (entries, reservation) = append_entries(gateway, request, parse_records).await?;
+    let repeat_count = entries.iter().filter(|entry| entry.is_repeat).count();
+    let parts = stream::iter(entries).chunks(RECEIPTS_PER_CHUNK).map(move |entries| {
+        let (_reservation, mut text) = (&reservation, Vec::new());
+        let receipts = entries.iter().map(|keyed| keyed.entry.build_receipt());
+        format_receipts(&mut text, receipts).map(|()| ListPart { text, indexes: 0..0 })
+    });
+    let lines = stream_lines(mark_list_with(ListWriter::without_indexes(), parts));
+    Ok(([("nuvale-repeat-count", repeat_count)], lines).into_response())
+}
+
+fn parse_records(body: Bytes) -> Result<Vec<(Envelope, Bytes)>, ApiError> {
+    let parse_line = |line: Result<nuvale_client::Line, _>| {
+        let line = line.map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
+        KeyedRecord::parse_line(&line.content).map_err(|error| {
+            ErrorCode::InvalidRequest.with_message(format_args!("line {}: {error}", line.number))
+        })
+    };
+    LineReader::new(&body[..], MAX_BODY_BYTES)
+        .take(MAX_ENTRIES_PER_REQUEST + 1)
+        .map(parse_line)
+        .collect()
+}
+
+/// Appends nothing unless every entry is valid.
+async fn parse_entries(
+    gateway: &Gateway,
+    request: Request,
+    parse_body: impl FnOnce(Bytes) -> Result<Vec<(Envelope, Bytes)>, ApiError>,
+) -> Result<(Vec<(Envelope, Bytes)>, Reservation), ApiError> {
+    let mut reservation = gateway.create_reservation(&request);
+    let record = request.extensions().get::<Arc<RequestRecord>>().cloned();
+    let entries = parse_body(read_body(request, MAX_BODY_BYTES, &mut reservation).await?)?;
+    let summary = AppendSummary {
+        stream_id: KEYED_STREAM_ID,
+        first_sequence: None,
+        entry_count: entries.len(),
+    };
+    record.expect("every request has a record").append.get_or_init(|| summary);
+    check_entry_count(entries.len())?;
+    reservation.add_units(entries.len() * ENTRY_OVERHEAD_BYTES).await?;
+    // A single entry gets the same checks from the writer.
+    for (envelope, payload) in entries.iter().filter(|_| entries.len() > 1) {
+        let length = gateway.client.check_envelope(envelope).await? + payload.len();
+        // A repeat may exceed a lowered limit.
+        let get_limit = || gateway.client.cluster().get_entry_limits(1).get_max_bytes(0);
+        if length > gateway.client.cluster().get_max_entry_bytes() {
+            gateway.client.fetch_epochs_until(|| length <= get_limit()).await?;
+            if length > get_limit() {
+                return Err(Rejection::TooLarge { length, limit: get_limit() }.into());
+            }
+        }
+    }
+    Ok((entries, reservation))
+}
+
+async fn append_entries(
+    gateway: Arc<Gateway>,
+    request: Request,
+    parse_body: impl FnOnce(Bytes) -> Result<Vec<(Envelope, Bytes)>, ApiError>,
+) -> Result<(Vec<KeyedEntry>, Reservation), ApiError> {
+    let preparation = async {
+        let parsed = parse_entries(&gateway, request, parse_body).await?;
+        Ok((
+            parsed,
+            gateway.keyed_writer.get_or_try_init(|| gateway.client.open_keyed_writer()).await?,
+        ))
+    };
+    let ((entries, reservation), writer) =
+        preparation.await.map_err(|error: ApiError| error.with_append_outcome(0))?;
+    let mut outcomes = Vec::with_capacity(entries.len());
+    for (envelope, payload) in entries {
+        outcomes.push(writer.append_when_ready(&envelope, &payload).await);
+    }
+    let (mut committed, mut failure) = (Vec::with_capacity(outcomes.len()), None);
+    let has_later_entries = outcomes.len() > 1;
+    for outcome in outcomes {
+        match outcome.await {
+            Ok(entry) => committed.push(entry),
+            Err(error) => {
+                failure = Some(ApiError::from(error).with_append_outcome(committed.len()));
+                break;
+            }
+        }
+    }
+    // The entries are committed, so they are reported even if saving fails.
+    if let Err(error) = gateway.checkpoint_saver.save_checkpoint() {
+        tracing::error!("{error:#}");
+    }
+    match failure {
+        Some(error) if has_later_entries => Err(error.with_unknown_outcome()),
+        Some(error) => Err(error),
+        None => {
+            gateway.metrics.acknowledged_entries.inc_by(committed.len() as u64);
+            Ok((committed, reservation))
+        }
+    }
+}
