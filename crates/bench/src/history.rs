@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
-use nuvale_types::{Certificate, Digest, LedgerId, StreamKey};
+use nuvale_types::{Certificate, Digest, LedgerId, MemberId, Salt, StreamKey};
 
 use crate::BenchError;
 use crate::payload::PayloadSeries;
@@ -39,6 +39,17 @@ pub enum Record {
     Fork {
         detail: String,
     },
+    Inbox(InboxPage),
+}
+
+/// What a member's inbox had from `from_position` up to `end_position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct InboxPage {
+    pub member_id: MemberId,
+    pub from_position: u64,
+    pub end_position: u64,
+    /// Of the entries' salts.
+    pub fingerprint: Fingerprint,
 }
 
 /// Consecutive entries of one connection that ended together and in the same way.
@@ -145,7 +156,11 @@ pub struct Fingerprint(u128);
 
 impl Fingerprint {
     pub fn add_leaf(&mut self, position: u64, leaf_hash: &Digest) {
-        let value = u128::from_le_bytes(*leaf_hash.0.first_chunk().expect("a digest has 32 bytes"));
+        self.add_salt(position, &Salt(*leaf_hash.0.first_chunk().expect("a digest has 32 bytes")));
+    }
+
+    pub fn add_salt(&mut self, position: u64, salt: &Salt) {
+        let value = u128::from_le_bytes(salt.0);
         self.0 = self.0.wrapping_add(value.wrapping_mul(u128::from(position) * 2 + 1));
     }
 

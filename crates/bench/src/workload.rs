@@ -52,6 +52,8 @@ pub struct Workload {
     pub entry_sizes: Vec<SizeRange>,
     #[serde(default)]
     pub payload_format: PayloadFormat,
+    #[serde(default)]
+    pub envelopes: Envelopes,
     pub phases: Vec<Phase>,
     #[serde(default)]
     pub reads: Reads,
@@ -127,6 +129,8 @@ pub struct Reads {
     pub random_read_rate: f64,
     pub range_length: u64,
     pub tail_subscriber_count: u32,
+    /// This many of the first members follow their inboxes.
+    pub inbox_follower_count: u32,
 }
 
 impl Default for Reads {
@@ -137,8 +141,18 @@ impl Default for Reads {
             random_read_rate: 0.0,
             range_length: 1,
             tail_subscriber_count: 0,
+            inbox_follower_count: 0,
         }
     }
+}
+
+/// The fields that every entry's envelope has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Envelopes {
+    pub recipient: bool,
+    pub idempotency_key: bool,
+    pub reference: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
@@ -349,6 +363,11 @@ impl Workload {
             ("reads.random_read_rate", reads.random_read_rate, 0.0..=MAX_RANDOM_READ_RATE),
             ("reads.range_length", reads.range_length as f64, min_range_length..=MAX_RANGE_LENGTH),
             ("reads.tail_subscriber_count", subscriber_count, 0.0..=MAX_TAIL_SUBSCRIBERS),
+            (
+                "reads.inbox_follower_count",
+                reads.inbox_follower_count.into(),
+                0.0..=self.member_count.into(),
+            ),
             ("retries.duplicate_fraction", retries.duplicate_fraction, 0.0..=1.0),
         ]
         .into_iter()

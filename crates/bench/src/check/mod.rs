@@ -1,7 +1,8 @@
-//! Holds recorded histories and the ledger against P1 to P5, exactly-once, the order of each stream
-//! and the authenticity of each entry.
+//! Holds recorded histories and the ledger against P1 to P5, exactly-once, the order of each stream,
+//! the authenticity of each entry and the completeness of each inbox.
 
 mod certificates;
+mod inboxes;
 mod observations;
 mod scan;
 mod sources;

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use nuvale_types::{Certificate, LedgerId, StreamKey};
 
 use crate::BenchError;
-use crate::history::{Append, Outcome, Read, Record, read_history};
+use crate::history::{Append, InboxPage, Outcome, Read, Record, read_history};
 use crate::payload::PayloadSeries;
 
 /// One connection of one run.
@@ -47,6 +47,7 @@ impl fmt::Display for Connection {
 pub struct Observations {
     pub(super) connections: Vec<Connection>,
     pub(super) subscriber_reads: Vec<Read>,
+    pub(super) inbox_pages: Vec<InboxPage>,
     /// In ascending order of epoch and height. Not verified yet.
     pub(super) certificates: Vec<Arc<Certificate>>,
     pub(super) forks: Vec<String>,
@@ -104,6 +105,7 @@ impl Observations {
                 Some(index) => self.connections[find_index(index)?].reads.push(read),
                 None => self.subscriber_reads.push(read),
             },
+            Record::Inbox(page) => self.inbox_pages.push(page),
             Record::Fork { detail } => {
                 self.forks.push(format!("{}: {detail}", history_path.display()));
             }
@@ -142,6 +144,7 @@ impl Observations {
             _ => None,
         });
         let read_sizes = self.iter_reads().map(|(_, read)| read.checkpoint_size);
-        receipt_sizes.chain(read_sizes).max().unwrap_or(0)
+        let inbox_sizes = self.inbox_pages.iter().map(|page| page.end_position);
+        receipt_sizes.chain(read_sizes).chain(inbox_sizes).max().unwrap_or(0)
     }
 }

@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use nuvale_execution::{Commit, CommittedState, LogRecord, Replay};
+use nuvale_types::envelope::KEYED_STREAM_ID;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
     Committee, Digest, Entry, Epoch, Height, Position, StreamKey, Submission, VerifyError,
 };
 use rayon::prelude::*;
 
+use super::inboxes::InboxScan;
 use super::observations::{Connection, Observations};
 use super::summary::LedgerSummary;
 use super::violation::{Promise, Violations};
@@ -47,6 +49,7 @@ pub struct LedgerScan<'observations> {
     /// Submissions with an entry that no history has. Only their signature can authenticate them.
     unmatched: Vec<(Position, Submission)>,
     retained_batch_bytes: usize,
+    inboxes: InboxScan,
     violations: Violations,
 }
 
@@ -80,6 +83,7 @@ impl<'observations> LedgerScan<'observations> {
             roots: BTreeMap::from([(empty.size, empty.root)]),
             unmatched: Vec::new(),
             retained_batch_bytes: 0,
+            inboxes: InboxScan::new(&observations.inbox_pages),
             violations: Violations::default(),
         };
         scan.save_prefix_fingerprint();
@@ -125,6 +129,7 @@ impl<'observations> LedgerScan<'observations> {
         self.verify_unmatched(&self.replay.state().committee().clone());
 
         self.check_read_contents();
+        self.inboxes.check_pages(&self.observations.inbox_pages, self.size, &mut self.violations);
         LedgerSummary {
             state: self.replay.finish().state,
             roots: self.roots,
@@ -153,8 +158,10 @@ impl<'observations> LedgerScan<'observations> {
     }
 
     fn push_submission(&mut self, position: Position, submission: &Submission) {
-        let mut is_matched = true;
+        let (mut is_matched, format) = (true, self.replay.state().epochs().get_envelope_format());
         for (entry, leaf_hash) in submission.iter_entries().zip(submission.leaf_hashes()) {
+            let entry = format.split_envelope(Position(self.size), entry);
+            self.inboxes.push_entry(self.size, &entry);
             is_matched &= self.match_entry(submission.stream(), &entry);
             self.push_leaf(leaf_hash);
         }
@@ -249,7 +256,9 @@ impl ConnectionProgress {
         };
         if !self.mark_found(entry_index) {
             report(Promise::ExactlyOnce, "is also at an earlier position");
-        } else if entry_index < self.end_entry_index {
+        } else if entry_index < self.end_entry_index
+            && connection.stream.stream_id != KEYED_STREAM_ID
+        {
             report(Promise::StreamOrder, "follows a payload that was submitted after it");
         }
         self.end_entry_index = self.end_entry_index.max(entry_index + 1);

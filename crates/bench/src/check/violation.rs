@@ -16,6 +16,7 @@ pub enum Promise {
     ExactlyOnce,
     StreamOrder,
     NoForgedEntry,
+    CompleteInbox,
 }
 
 impl fmt::Display for Promise {
@@ -28,6 +29,9 @@ impl fmt::Display for Promise {
             Self::P5 => "P5 (conflicting votes are kept as checkable evidence)",
             Self::ExactlyOnce => "exactly-once (an entry is appended once, or never if rejected)",
             Self::StreamOrder => "stream-order (a stream's entries keep their submission order)",
+            Self::CompleteInbox => {
+                "complete-inbox (an inbox has exactly the entries to its member)"
+            }
             Self::NoForgedEntry => "no-forged-entry (every entry comes from its member)",
         })
     }

@@ -22,8 +22,16 @@ pub fn compute_reader_fraction(
     let hostile_count: usize =
         workload.hostile_members.iter().map(|it| it.connection_count as usize).sum();
     let duplicate_rate = workload.retries.duplicate_fraction * workload.get_peak_rate();
-    let required_count =
-        2 * client_count + count_clients(duplicate_rate) + hostile_count + SPARE_DESCRIPTOR_COUNT;
+    // A lookup of keys, or a page of an inbox, asks `max_faulty + 1` nodes. A second writer repeats keys.
+    let keyed_count = usize::from(workload.envelopes.idempotency_key)
+        * (client_count + count_clients(duplicate_rate));
+    let confirmation_count =
+        (keyed_count + workload.reads.inbox_follower_count as usize) * (max_faulty + 1);
+    let required_count = 2 * client_count
+        + confirmation_count
+        + count_clients(duplicate_rate)
+        + hostile_count
+        + SPARE_DESCRIPTOR_COUNT;
     let Some(free_count) = limit.checked_sub(required_count) else {
         return Err(BenchError::Usage(format!(
             "the workload needs {required_count} file descriptors, and RLIMIT_NOFILE is {limit}: \

@@ -4,6 +4,7 @@ mod appends;
 mod clock;
 mod collector;
 mod descriptors;
+mod envelopes;
 mod hostile;
 mod reads;
 mod recorder;
@@ -32,6 +33,7 @@ use crate::workload::Workload;
 /// Waiting for a busy generator thread would add to the measured latency.
 const TARGET_THREAD_UTILIZATION: f64 = 0.35;
 const MAX_SUBSCRIBER_THREADS: usize = 4;
+const FOLLOWERS_PER_THREAD: usize = 64;
 /// Lets the last streams finish opening their calls.
 const START_DELAY: Duration = Duration::from_millis(200);
 const MAX_START_DELAY: Duration = Duration::from_secs(24 * 3600);
@@ -188,9 +190,24 @@ fn plan_jobs(
         let subscriber_count = (own_subscribers.len() - index).div_ceil(MAX_SUBSCRIBER_THREADS);
         Job::FollowTail { subscriber_count }
     });
+    let followers = Vec::from_iter(
+        (options.instance..workload.reads.inbox_follower_count)
+            .step_by(options.instance_count.get() as usize),
+    );
+    let follower_thread_count = followers.len().div_ceil(FOLLOWERS_PER_THREAD).min(core_count);
+    // The busiest members come first, so each thread takes every n-th.
+    let follower_jobs = (0..follower_thread_count).map(|index| Job::FollowInboxes {
+        member_indexes: followers[index..].iter().copied().step_by(follower_thread_count).collect(),
+    });
     let has_hostile_members = options.instance == 0 && !workload.hostile_members.is_empty();
     let hostile_job = has_hostile_members.then_some(Job::HostileMembers);
-    groups.into_iter().map(Job::Append).chain(subscriber_jobs).chain(hostile_job).collect()
+    groups
+        .into_iter()
+        .map(Job::Append)
+        .chain(subscriber_jobs)
+        .chain(follower_jobs)
+        .chain(hostile_job)
+        .collect()
 }
 
 /// Runs each job on its own thread, and the collector on this one.

@@ -96,6 +96,8 @@ pub struct Observed {
     pub reads_after_append: Latencies,
     pub own_entry_reads: Latencies,
     pub random_reads: Latencies,
+    /// From an entry's scheduled arrival to its recipient's verified receipt.
+    pub inbox_deliveries: Latencies,
     /// From each scheduled arrival to its hand-over to the client.
     pub schedule_lag: Latencies,
     pub cpu_time_us: u64,
@@ -118,6 +120,7 @@ impl Observed {
         self.reads_after_append.merge(&other.reads_after_append);
         self.own_entry_reads.merge(&other.own_entry_reads);
         self.random_reads.merge(&other.random_reads);
+        self.inbox_deliveries.merge(&other.inbox_deliveries);
         self.schedule_lag.merge(&other.schedule_lag);
         self.cpu_time_us += other.cpu_time_us;
         self.thread_count += other.thread_count;

@@ -65,6 +65,7 @@ pub struct ReadFigures {
     pub after_append: LatencyFigures,
     pub own_entry: LatencyFigures,
     pub random: LatencyFigures,
+    pub inbox: LatencyFigures,
     pub failed_count: u64,
     pub tail_entry_count: u64,
 }
@@ -155,6 +156,7 @@ impl From<Measurements> for Report {
                 after_append: (&observed.reads_after_append).into(),
                 own_entry: (&observed.own_entry_reads).into(),
                 random: (&observed.random_reads).into(),
+                inbox: (&observed.inbox_deliveries).into(),
                 failed_count: observed.failed_read_count,
                 tail_entry_count: observed.tail_entry_count,
             },

@@ -30,6 +30,7 @@ impl fmt::Display for Report {
             ("reads after append", self.reads.after_append),
             ("reads of own entries", self.reads.own_entry),
             ("random reads", self.reads.random),
+            ("inbox deliveries", self.reads.inbox),
             ("schedule lag", self.generator.schedule_lag),
         ];
         for (name, LatencyFigures { count, latency }) in other_rows {

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use nuvale_bench::check::{Observations, Promise};
-use nuvale_bench::history::{Outcome, Record};
+use nuvale_bench::history::{Fingerprint, InboxPage, Outcome, Record};
 use nuvale_types::fixtures::{build_certificate, derive_host_key};
-use nuvale_types::{Certificate, Digest, NodeId, Salt, Signature, Submission, SubmissionHeader};
+use nuvale_types::{
+    Certificate, Digest, Envelope, MemberId, NodeId, Salt, Signature, Submission, SubmissionHeader,
+};
 use tempfile::TempDir;
 
 use crate::run::{Run, STREAM, build_evidence, build_genesis};
@@ -172,4 +174,29 @@ fn truncated_history_loads_and_foreign_files_do_not() {
 
     std::fs::write(&paths[0], "{}").unwrap();
     assert!(get_error(ledger_id).contains("not a history"));
+}
+
+#[test]
+fn an_inbox_that_omits_or_adds_an_entry_is_reported() {
+    let mut run = Run::start();
+    let format = run.chain.state.epochs().get_envelope_format();
+    let payloads = [1, 0, 1, 1].map(|id| {
+        let envelope = Envelope { recipients: vec![MemberId(id)], ..Envelope::default() };
+        format.encode_entry(&envelope, b"payment").unwrap()
+    });
+    let submission = run.chain.sign_next_submission(STREAM, &payloads);
+    let entries = Vec::from_iter((2..).zip(submission.iter_entries()));
+    run.commit_submission(submission);
+    let broken = &[Promise::CompleteInbox][..];
+    for (positions, expected) in
+        [(&[2, 4, 5][..], &[][..]), (&[2, 5], broken), (&[2, 3, 4, 5], broken)]
+    {
+        let (mut run, mut fingerprint) = (run.clone(), Fingerprint::default());
+        let received = entries.iter().filter(|(position, _)| positions.contains(position));
+        received.for_each(|(position, entry)| fingerprint.add_salt(*position, &entry.salt));
+        let page =
+            InboxPage { member_id: MemberId(1), from_position: 1, end_position: 6, fingerprint };
+        run.history.push(Record::Inbox(page));
+        run.assert_broken(expected);
+    }
 }
