@@ -3,8 +3,7 @@
 use std::ops::Range;
 
 use crate::counter_record::{
-    MAGIC, MIRROR_START, PAGE_BYTES, RING_MAGIC, RING_START, Record, SLOT_BYTES, SLOT_COUNT,
-    SLOTS_START,
+    Layout, MAGIC, PAGE_BYTES, RING_MAGIC, RING_START, Record, SLOT_COUNT, SLOTS_START,
 };
 
 /// What a file with at least one intact slot holds.
@@ -21,32 +20,50 @@ struct StoredRecord<'file> {
     attachment: &'file [u8],
 }
 
-/// The intact records that start in `range`, oldest first.
+/// The intact records that start at a page of `range`, oldest first.
 fn list_records(file: &[u8], range: Range<usize>) -> Vec<StoredRecord<'_>> {
+    list_records_at(file, range.step_by(PAGE_BYTES))
+}
+
+/// The host chooses the bytes of a lock, so no other page of a slot is read as a record.
+fn iter_copy_offsets(layout: Layout, slot_index: usize) -> impl Iterator<Item = usize> {
+    layout.get_slot_range(slot_index).step_by(layout.copy_bytes)
+}
+
+fn list_records_at(file: &[u8], offsets: impl Iterator<Item = usize>) -> Vec<StoredRecord<'_>> {
     let decode_record = |offset: usize| {
         let (record, attachment) = Record::decode(file.get(offset..)?)?;
         Some(StoredRecord { offset, record, attachment })
     };
-    let mut records: Vec<_> = range.step_by(PAGE_BYTES).filter_map(decode_record).collect();
+    let mut records: Vec<_> = offsets.filter_map(decode_record).collect();
     records.sort_by_key(|it| it.record.write_count);
     records
 }
 
 pub(crate) fn has_downgrade_guards(file: &[u8]) -> bool {
     let records = list_records(file, 0..RING_START);
-    records.iter().map(|it| it.record).eq([Record::build_downgrade_guard(); SLOT_COUNT])
+    records.iter().map(|it| &it.record).eq([&Record::build_downgrade_guard(); SLOT_COUNT])
 }
 
 /// Whether no other page of `file` can have a newer counter than its slots.
-pub(crate) fn has_record_in_each_slot(file: &[u8]) -> bool {
-    let mut starts = (SLOTS_START..).step_by(SLOT_BYTES).take(SLOT_COUNT);
+/// A long slot may never have been written, so it needs a record only if it has an unreadable page.
+pub(crate) fn has_record_in_each_slot(file: &[u8], unreadable_offsets: &[usize]) -> bool {
+    let has_record =
+        |layout, index| !list_records_at(file, iter_copy_offsets(layout, index)).is_empty();
+    let is_readable = |range: Range<usize>| !unreadable_offsets.iter().any(|it| range.contains(it));
     has_downgrade_guards(file)
-        && starts.all(|start| !list_records(file, start..start + SLOT_BYTES).is_empty())
+        && (0..SLOT_COUNT).all(|index| {
+            has_record(Layout::SHORT, index)
+                && (has_record(Layout::LONG, index)
+                    || is_readable(Layout::LONG.get_slot_range(index)))
+        })
 }
 
 impl<'file> Content<'file> {
     pub fn decode(file: &'file [u8]) -> Option<Self> {
-        let mut slots = list_records(file, SLOTS_START..SLOTS_START + SLOT_COUNT * SLOT_BYTES);
+        let iter_slot =
+            |index| Layout::ALL.into_iter().flat_map(move |it| iter_copy_offsets(it, index));
+        let mut slots = list_records_at(file, (0..SLOT_COUNT).flat_map(iter_slot));
         slots.retain(|it| it.record.magic == MAGIC);
         let mut legacy_slots = list_records(file, 0..RING_START);
         legacy_slots.retain(|it| it.record != Record::build_downgrade_guard());
@@ -58,19 +75,20 @@ impl<'file> Content<'file> {
 
         let legacy = legacy_slots.last().map(|slot| match ring.last() {
             Some(last) if is_of_ring(slot) && last.record.write_count > slot.record.write_count => {
-                last.record
+                &last.record
             }
-            _ => slot.record,
+            _ => &slot.record,
         });
         // A torn write can leave the mirror behind, so it counts only if it is newer than an intact slot.
-        let mirror =
-            list_records(file, MIRROR_START..MIRROR_START + PAGE_BYTES).pop().filter(|it| {
+        let mirror = list_records_at(file, Layout::ALL.iter().map(|it| it.mirror_start))
+            .pop()
+            .filter(|it| {
                 (it.record.magic, it.record.secret) == (MAGIC, secret)
                     && slots
                         .last()
                         .is_some_and(|slot| it.record.write_count > slot.record.write_count)
             });
-        let mut newest = mirror.as_ref().or(slots.last()).map(|it| it.record).or(legacy)?;
+        let mut newest = mirror.as_ref().or(slots.last()).map(|it| &it.record).or(legacy)?.clone();
         // R2: a conversion first copies the counter unchanged, so two formats differ only if an earlier
         // release has run on the file afterward. Neither has all that the key has signed then.
         newest.counter.has_lost_state |= legacy.is_some_and(|it| it.counter != newest.counter)
@@ -78,7 +96,11 @@ impl<'file> Content<'file> {
                 if older.record.magic != newer.record.magic && older.record.counter != newer.record.counter);
         Some(Self {
             newest,
-            newest_slot_index: slots.last().map_or(0, |it| (it.offset - SLOTS_START) / SLOT_BYTES),
+            newest_slot_index: (0..SLOT_COUNT)
+                .find(|&index| {
+                    iter_slot(index).any(|offset| Some(offset) == slots.last().map(|it| it.offset))
+                })
+                .unwrap_or(0),
             newest_legacy_slot_index: legacy_slots.last().map_or(0, |it| it.offset / PAGE_BYTES),
             attachments: ring.iter().map(|it| it.attachment).collect(),
         })

@@ -9,7 +9,7 @@ use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
 use crate::counter_content::has_record_in_each_slot;
-use crate::counter_record::{MIRROR_START, PAGE_BYTES, SLOT_BYTES};
+use crate::counter_record::{Layout, PAGE_BYTES};
 use crate::counter_writer::Slot;
 
 /// Like [`read_pages`], with direct I/O if the file system allows it. The page cache may read many pages
@@ -27,22 +27,26 @@ pub(crate) fn read_file_pages(file: &File) -> io::Result<Vec<u8>> {
 
 /// Returns zeros for an unreadable page, or its error if it may have the newest record (R2).
 fn read_pages(file: &impl FileExt) -> io::Result<Vec<u8>> {
-    let (mut bytes, mut media_error) = (vec![0; MIRROR_START + PAGE_BYTES], None);
+    let (mut bytes, mut media_error) = (vec![0; Layout::LONG.get_mirror_range().end], None);
+    let mut unreadable_offsets = Vec::new();
     for (offset, page) in (0..).step_by(PAGE_BYTES).zip(bytes.chunks_mut(PAGE_BYTES)) {
         match read_page(file, page, offset).or_else(|_| read_page(file, page, offset)) {
             Err(error) if is_media_error(&error) => {
                 page.fill(0);
+                unreadable_offsets.push(offset as usize);
                 media_error = Some(error);
             }
             result => result?,
         }
     }
-    media_error.filter(|_| !has_record_in_each_slot(&bytes)).map_or(Ok(bytes), Err)
+    media_error
+        .filter(|_| !has_record_in_each_slot(&bytes, &unreadable_offsets))
+        .map_or(Ok(bytes), Err)
 }
 
 /// Fills `page` up to the end of `file`.
 fn read_page(file: &impl FileExt, page: &mut [u8], offset: u64) -> io::Result<()> {
-    let (mut aligned, mut filled_bytes) = (Slot([0; SLOT_BYTES]), 0);
+    let (mut aligned, mut filled_bytes) = (Slot([0; _]), 0);
     while filled_bytes < page.len() {
         match file
             .read_at(&mut aligned.0[filled_bytes..page.len()], offset + filled_bytes as u64)?
@@ -65,7 +69,7 @@ mod tests {
     use crate::Counter;
     use crate::counter_content::Content;
     use crate::counter_file::{CounterFile, FILE_NAME};
-    use crate::counter_record::{Owner, RING_START, SLOTS_START};
+    use crate::counter_record::{MIRROR_START, Owner, RING_START, SLOT_BYTES, SLOTS_START};
 
     /// Fails the reads that start in the range with the error number.
     struct FaultyFile(File, Range<usize>, Errno);

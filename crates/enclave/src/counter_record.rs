@@ -1,7 +1,9 @@
 //! The records of the counter file. `docs/internals/storage.md` has the layout.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_types::encoding::{decode_prefix, encode};
+use nuvale_types::encoding::{decode, decode_prefix, encode};
 use nuvale_types::{Digest, LedgerId, PublicKey};
 
 use crate::Counter;
@@ -17,13 +19,45 @@ const DIGEST_OFFSET: usize = HEADER_BYTES - 32;
 /// Of the attachment's length and checksum, the secret and the owner.
 const TRAILER_OFFSET: usize = DIGEST_OFFSET - (4 + 4 + 32 + 64);
 pub(crate) const SLOT_COUNT: usize = 2;
-/// Each page of a slot has a copy of its record.
+/// Of [`Layout::SHORT`]. Each page has a copy of the record.
+#[cfg(test)]
 pub(crate) const SLOT_BYTES: usize = 2 * PAGE_BYTES;
 pub(crate) const RING_START: usize = SLOT_COUNT * PAGE_BYTES;
 /// The end of the ring. Release 0.3.0 has reserved the space after it too.
 pub(crate) const SLOTS_START: usize = RING_START + (6 << 20) + 2 * PAGE_BYTES;
 /// Of a third copy of the newest record, apart from the slots so that one fault does not damage both.
 pub(crate) const MIRROR_START: usize = SLOTS_START + (256 << 10);
+
+/// Where the records of one size are. A write goes to one slot of one layout, and to its mirror.
+#[derive(Clone, Copy)]
+pub(crate) struct Layout {
+    slots_start: usize,
+    pub mirror_start: usize,
+    /// Of one copy of a record. A slot has two.
+    pub copy_bytes: usize,
+}
+
+impl Layout {
+    /// For a lock of up to 53 signatures.
+    pub const SHORT: Self =
+        Self { slots_start: SLOTS_START, mirror_start: MIRROR_START, copy_bytes: PAGE_BYTES };
+    /// For any lock.
+    pub const LONG: Self = Self {
+        slots_start: SLOTS_START + (64 << 10),
+        mirror_start: MIRROR_START + PAGE_BYTES,
+        copy_bytes: 3 * PAGE_BYTES,
+    };
+    pub const ALL: [Self; 2] = [Self::SHORT, Self::LONG];
+
+    pub fn get_slot_range(self, slot_index: usize) -> Range<usize> {
+        let start = self.slots_start + slot_index * 2 * self.copy_bytes;
+        start..start + 2 * self.copy_bytes
+    }
+
+    pub fn get_mirror_range(self) -> Range<usize> {
+        self.mirror_start..self.mirror_start + self.copy_bytes
+    }
+}
 
 /// The public key and the ledger that a counter belongs to. Each is zero until it is known, which in
 /// a file of version 0.1.0 is when the counter next moves.
@@ -39,7 +73,7 @@ impl Owner {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Record {
     pub magic: [u8; 8],
     pub write_count: u64,
@@ -63,10 +97,17 @@ impl Record {
         }
     }
 
+    /// The header, and then the counter's lock as its attachment.
+    pub fn encode_with_lock(&self) -> Vec<u8> {
+        let attachment = self.counter.lock.as_ref().map(encode).unwrap_or_default();
+        [self.encode(&attachment), attachment].concat()
+    }
+
     /// Returns the header, which `attachment` must follow.
     pub fn encode(&self, attachment: &[u8]) -> Vec<u8> {
         let checksum = crc_fast::crc32_iscsi(attachment);
-        let mut content = encode(&(self.magic, self.write_count, self.counter));
+        let counter = Counter { lock: None, ..self.counter };
+        let mut content = encode(&(self.magic, self.write_count, counter));
         assert!(content.len() <= TRAILER_OFFSET);
         content.resize(TRAILER_OFFSET, 0);
         content.extend(encode(&(attachment.len() as u32, checksum, self.secret, self.owner)));
@@ -81,11 +122,15 @@ impl Record {
         let magic =
             [MAGIC, RING_MAGIC, FIRST_MAGIC].into_iter().find(|it| content.starts_with(it))?;
         (Digest::hash_parts(&[content]).0 == digest).then_some(())?;
-        let (write_count, counter) = decode_prefix(&mut &content[magic.len()..]).ok()?;
+        let (write_count, mut counter): (_, Counter) =
+            decode_prefix(&mut &content[magic.len()..]).ok()?;
         let (length, checksum, secret, owner): (u32, u32, _, _) =
             decode_prefix(&mut &content[TRAILER_OFFSET..]).ok()?;
         let attachment =
             rest.get(..length as usize).filter(|it| crc_fast::crc32_iscsi(it) == checksum)?;
+        if magic == MAGIC && !attachment.is_empty() {
+            counter.lock = Some(decode(attachment).ok()?);
+        }
         Some((Self { magic, write_count, counter, owner, secret }, attachment))
     }
 }

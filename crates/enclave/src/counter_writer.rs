@@ -10,21 +10,24 @@ use nuvale_files::is_out_of_space;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
-use crate::counter_record::{HEADER_BYTES, PAGE_BYTES, Record, SLOT_BYTES};
+use crate::counter_record::{Layout, Record};
 
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Aligned for direct I/O.
 #[repr(align(4096))]
-pub(crate) struct Slot(pub [u8; SLOT_BYTES]);
+pub(crate) struct Slot(pub [u8; 2 * Layout::LONG.copy_bytes]);
 
 impl Slot {
-    pub fn from_record(record: &Record) -> Self {
-        let (mut slot, header) = (Self([0; SLOT_BYTES]), record.encode(&[]));
-        slot.0
-            .chunks_mut(PAGE_BYTES)
-            .for_each(|page| page[..HEADER_BYTES].copy_from_slice(&header));
-        slot
+    /// Returns two copies of `record` in the smallest layout that it fits.
+    pub fn from_record(record: &Record) -> (Self, Layout) {
+        let (mut slot, bytes) = (Self([0; _]), record.encode_with_lock());
+        let layout = Layout::ALL.into_iter().find(|layout| bytes.len() <= layout.copy_bytes);
+        let layout = layout.expect("the signer limits the lock");
+        for copy in slot.0.chunks_mut(layout.copy_bytes).take(2) {
+            copy[..bytes.len()].copy_from_slice(&bytes);
+        }
+        (slot, layout)
     }
 }
 

@@ -23,12 +23,12 @@ pub fn encode_first_slot(write_count: u64, counter: Counter) -> Vec<u8> {
 
 /// A file of release 0.3.0: two slots with a fresh counter, and then each of `votes` with its attachment.
 pub fn encode_ring_file(secret: Digest, votes: &[(Counter, &[u8])]) -> Vec<u8> {
-    let slots = [(Counter::default(), &[][..]); 2];
-    let encode_record = |(write_count, &(counter, attachment))| {
+    let slots = [(); 2].map(|()| (Counter::default(), &[][..]));
+    let encode_record = |(write_count, (counter, attachment))| {
         encode_pages(
             Record { magic: RING_MAGIC, write_count, counter, owner: OWNER, secret },
             attachment,
         )
     };
-    (1..).zip(slots.iter().chain(votes)).flat_map(encode_record).collect()
+    (1..).zip(slots.iter().chain(votes).cloned()).flat_map(encode_record).collect()
 }

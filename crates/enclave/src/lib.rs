@@ -1,4 +1,4 @@
-//! The stand-in for a secure enclave: a signing key, a monotonic counter and the rules E1 to E8 of
+//! The stand-in for a secure enclave: a signing key, a monotonic counter and the rules E1 to E9 of
 //! `docs/internals/protocol.md`.
 //!
 //! [`Signer`] holds the rules and performs no I/O. [`Enclave`] adds the counter file and serves

@@ -1,15 +1,16 @@
 //! What the host and the enclave exchange.
 
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::encoding::encode;
-use nuvale_types::{BlockId, Digest, Epoch, Header, Height, Signature, Statement, View};
+use nuvale_types::{BlockId, Digest, Epoch, Header, Height, Lock, Signature, Statement, View};
 
 pub const MAX_FRAME_BYTES: usize = 8 << 20;
 
 /// The enclave's durable state. It only moves forward.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Counter {
     pub epoch: Epoch,
     /// Nothing is signed in a lower view.
@@ -23,9 +24,11 @@ pub struct Counter {
     /// R2: `last_vote` may be older than the true last vote. The next vote clears this, and so does
     /// [`Request::ClearLostState`].
     pub has_lost_state: bool,
-    /// V1: the host's highest timeout. No signing rule reads it. It is the last field, so that the
-    /// zeros that follow a counter without it decode as no timeout.
+    /// V1: the host's highest timeout. No signing rule reads it. It and `lock` are the last fields, so
+    /// that the zeros that follow a counter without them decode as neither.
     pub timeout: (Epoch, View),
+    /// E9: what the host has passed with `last_vote`, for its report (V2). No signing rule reads it.
+    pub lock: Option<Arc<Lock>>,
 }
 
 impl Counter {
@@ -56,6 +59,8 @@ pub enum Request {
     Vote {
         headers: Vec<Header>,
         vote_count: u32,
+        /// E9: replaces [`Counter::lock`] in the same write.
+        lock: Option<Arc<Lock>>,
     },
     Report {
         epoch: Epoch,
@@ -142,6 +147,8 @@ pub enum Refusal {
     /// Answers only [`Request::CheckWrite`].
     #[error("the disk has no space for a new counter file")]
     FullDisk,
+    #[error("the lock has more than MAX_LOCK_SIGNATURES signatures")]
+    LockTooLong,
 }
 
 /// Writes `value` after its length (`u32`).

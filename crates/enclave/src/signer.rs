@@ -1,5 +1,6 @@
 //! The signing rules. The enclave signs per block and verifies no signature (E5).
 
+use nuvale_types::limits::MAX_LOCK_SIGNATURES;
 use nuvale_types::{BlockId, Epoch, Header, LedgerId, SigningKey, Statement, View};
 
 use crate::{Counter, LastVote, Refusal, Request, Response};
@@ -50,8 +51,15 @@ impl Signer {
             Request::Echo { ref headers, echo_count } => {
                 self.admit_proposals(headers, echo_count as usize)?
             }
-            Request::Vote { ref headers, vote_count } => {
-                self.admit_votes(headers, vote_count as usize)?
+            Request::Vote { lock: Some(ref lock), .. }
+                if lock.signatures.len() > MAX_LOCK_SIGNATURES =>
+            {
+                return Err(Refusal::LockTooLong);
+            }
+            Request::Vote { ref headers, vote_count, ref lock } => {
+                let votes = self.admit_votes(headers, vote_count as usize)?;
+                self.counter.lock.clone_from(lock);
+                votes
             }
             Request::Report { epoch, view } => vec![self.admit_report(epoch, view)?],
             Request::StartView { epoch, view, base_height, base_digest } => {
@@ -95,7 +103,7 @@ impl Signer {
     }
 
     fn get_counter_response(&self) -> Response {
-        Response::Counter(Box::new(self.counter))
+        Response::Counter(Box::new(self.counter.clone()))
     }
 
     /// E1: views only increase.
@@ -105,9 +113,12 @@ impl Signer {
             return Err(Refusal::StaleView);
         }
         if (epoch, view) > current {
-            let last_vote = self.counter.last_vote.filter(|_| epoch == self.counter.epoch);
-            self.counter =
-                Counter { epoch, view, last_vote, report: None, view_start: None, ..self.counter };
+            let counter = &mut self.counter;
+            if epoch > counter.epoch {
+                (counter.last_vote, counter.lock) = (None, None);
+            }
+            (counter.epoch, counter.view) = (epoch, view);
+            (counter.report, counter.view_start) = (None, None);
             self.next_proposal = NextProposal::Any;
         }
         Ok(())

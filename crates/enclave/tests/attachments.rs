@@ -81,7 +81,7 @@ fn a_torn_attachment_takes_its_vote_with_it_for_good() {
 
 #[test]
 fn an_attachment_cannot_imitate_a_record() {
-    let forged = encode_ring_file(Digest([2; 32]), &[(build_counter(1), &b"old"[..]); 20]);
+    let forged = encode_ring_file(Digest([2; 32]), &vec![(build_counter(1), &b"old"[..]); 20]);
     let bytes = encode_ring_file(SECRET, &[(build_counter(9), &forged[512..])]);
     assert_eq!(CounterDirectory::new(&bytes).read_state().0, build_counter(9));
 }

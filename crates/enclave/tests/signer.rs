@@ -18,7 +18,7 @@ fn create_signer() -> Signer {
 }
 
 fn restart_signer(signer: &Signer) -> Signer {
-    start_signer(Some(*signer.counter()))
+    start_signer(Some(signer.counter().clone()))
 }
 
 fn build_first_header(view: u64) -> Header {
@@ -50,7 +50,7 @@ fn request_proposal(header: Header) -> Request {
 }
 
 fn request_vote(header: Header) -> Request {
-    Request::Vote { headers: vec![header], vote_count: 1 }
+    Request::Vote { headers: vec![header], vote_count: 1, lock: None }
 }
 
 fn request_report(view: u64) -> Request {
@@ -200,17 +200,20 @@ fn e5_one_request_votes_for_the_end_of_a_chain() {
     let (mut signer, first) = (create_signer(), build_first_header(1));
     let headers = vec![first, build_child(first), build_child(build_child(first))];
     for vote_count in [0, 4] {
-        let request = Request::Vote { headers: headers.clone(), vote_count };
+        let request = Request::Vote { headers: headers.clone(), vote_count, lock: None };
         assert_refused(&mut signer, request, Refusal::NotOneChain);
     }
     let two_views = vec![first, Header { view: View(2), ..headers[1] }];
     assert_refused(
         &mut signer,
-        Request::Vote { headers: two_views, vote_count: 2 },
+        Request::Vote { headers: two_views, vote_count: 2, lock: None },
         Refusal::NotOneChain,
     );
     let expected = [headers[1], headers[2]].map(|header| Statement::Vote(header.compute_id()));
-    assert_eq!(assert_signed(&mut signer, Request::Vote { headers, vote_count: 2 }), expected);
+    assert_eq!(
+        assert_signed(&mut signer, Request::Vote { headers, vote_count: 2, lock: None }),
+        expected
+    );
 }
 
 #[test]

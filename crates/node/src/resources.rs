@@ -81,7 +81,7 @@ impl Resources {
         options.build_check(&options.known_epochs).check_data(&options.data_directory)?;
         load_received_epochs(&mut options.known_epochs, &options.data_directory)?;
         let checked_counter = options.check_keys()?;
-        let has_lost_state = checked_counter.is_some_and(|counter| counter.has_lost_state);
+        let has_lost_state = checked_counter.as_ref().is_some_and(|counter| counter.has_lost_state);
         // A limit that is too low must not wait for the replay.
         SocketLimits::from_process_limit(options.known_epochs.current(), &options.settings)?;
 

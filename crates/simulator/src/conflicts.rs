@@ -30,7 +30,9 @@ impl Packet {
                 let (signature, proposal_signature) = (signed.signature, Signature::ZERO);
                 Message::Votes(vec![Vote { block, signature, proposal_signature }])
             }
-            Statement::Report { .. } => Message::Report(Box::new(Report { signed, proof: None })),
+            Statement::Report { .. } => {
+                Message::Report(Box::new(Report { signed, proof: None, lock: None }))
+            }
             Statement::ViewStart { .. } => Message::ViewStart(signed),
             Statement::Proposal(_) => panic!("a proposal is delivered with its block"),
         };

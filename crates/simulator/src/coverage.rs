@@ -40,7 +40,7 @@ impl Coverage {
             }
             Output::Append(LogRecord::LastVote(_)) => "rejoin: last vote logged",
             Output::CallEnclave(_, Request::DeclareLostState) => "rejoin: lost state detected",
-            Output::CallEnclave(_, Request::Vote { headers, vote_count })
+            Output::CallEnclave(_, Request::Vote { headers, vote_count, .. })
                 if headers.len() > *vote_count as usize =>
             {
                 "vote: linking headers"

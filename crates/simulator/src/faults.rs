@@ -258,6 +258,7 @@ impl Simulation {
             |message| message.is_none(),
             |message| matches!(message, Some(Message::Proposal { .. } | Message::Blocks(_))),
             |message| matches!(message, Some(Message::Votes(_))),
+            |message| matches!(message, Some(Message::Echoes(_) | Message::Lock(_))),
             |message| matches!(message, Some(Message::Heartbeat { .. } | Message::Certificate(_))),
             |message| matches!(message, Some(Message::NewView { .. } | Message::ViewStart(_))),
             |message| matches!(message, Some(Message::Timeouts(_) | Message::Report(_))),

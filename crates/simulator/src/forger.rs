@@ -275,15 +275,18 @@ impl Forgery<'_> {
 
     /// Mostly hides the last vote behind an earlier one, which leaves the report valid.
     fn alter_report(&mut self, report: &mut Report) {
-        match (self.random.draw_index(0..5), &mut report.proof) {
+        match (self.random.draw_index(0..6), &mut report.proof) {
             (0, _) => self.alter_statement(&mut report.signed),
             (1, Some(proof)) => alter_list(&mut proof.headers, self.random),
             (2, Some(proof)) => proof.justification = None,
+            (3, _) if let Some(lock) = &mut report.lock => self.alter_lock(Arc::make_mut(lock)),
             (_, proof) => {
-                *proof = self.choose_earlier(|message| match message {
-                    Message::Report(report) => report.proof.clone(),
+                let earlier = self.choose_earlier(|message| match message {
+                    Message::Report(report) => Some((report.proof.clone()?, report.lock.clone())),
                     _ => None,
                 });
+                report.lock = earlier.as_ref().and_then(|(_, lock)| lock.clone());
+                *proof = earlier.map(|(proof, _)| proof);
                 let last_vote =
                     proof.as_ref().and_then(|proof| proof.headers.last()).map(Header::compute_id);
                 let view = report.signed.statement.view();

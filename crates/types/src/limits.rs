@@ -25,6 +25,9 @@ pub const MAX_EVIDENCE_HEADERS: usize = 1024;
 pub const MIN_NODES: usize = 4;
 /// The most nodes, voting and standby, in a configuration.
 pub const MAX_NODES: usize = 256;
+/// The highest `quorum`, which is the number of signatures in a lock.
+pub const MAX_LOCK_SIGNATURES: usize =
+    crate::Quorums::new(MAX_NODES, crate::Quorums::get_highest_max_faulty(MAX_NODES)).quorum;
 /// The most members, auditors and operators, together, in a configuration.
 pub const MAX_CLIENTS: usize = 20_000;
 /// The longest node address.

@@ -99,7 +99,8 @@ impl Core {
         if let Statement::Report { last_vote, .. } = signed.statement {
             let proof =
                 last_vote.and_then(|vote| self.find_vote_proof(vote)).map(Arc::unwrap_or_clone);
-            self.view.change.own_report = Some(Report { signed, proof });
+            self.view.change.own_report =
+                Some(Report { signed, proof, lock: self.counter().lock.clone() });
         } else {
             self.view.change.own_view_start = Some(signed);
         }

@@ -1,9 +1,12 @@
 //! Rule V2: reports and their verification.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_types::{BlockId, Committee, SignedStatement, Statement, VerifyError, View, VoteProof};
+use nuvale_types::{
+    BlockId, Committee, Lock, SignedStatement, Statement, VerifyError, View, VoteProof,
+};
 
 use crate::{BlockKey, ReportedChain};
 
@@ -12,6 +15,9 @@ pub struct Report {
     pub signed: SignedStatement,
     /// Present exactly if the statement has a last vote.
     pub proof: Option<VoteProof>,
+    /// S8: of the last vote, in an epoch with an echo round. A list of reports attaches it to only the
+    /// first report with that vote.
+    pub lock: Option<Arc<Lock>>,
 }
 
 #[derive(Clone, Debug)]
@@ -32,13 +38,15 @@ impl VerifiedReport {
 pub(crate) struct ReportVerifier {
     certified_blocks: BTreeSet<(View, BlockKey)>,
     proposals: Vec<SignedStatement>,
+    locks: BTreeMap<BlockId, Arc<Lock>>,
 }
 
 impl ReportVerifier {
-    /// A report may omit a justification that this verifier has already verified.
+    /// A report may omit a justification or a lock that this verifier has already verified. The result
+    /// has the verified lock.
     pub fn verify_report(
         &mut self,
-        report: Report,
+        mut report: Report,
         committee: &Committee,
     ) -> Result<VerifiedReport, VerifyError> {
         let SignedStatement { node_id, statement: Statement::Report { view, last_vote }, .. } =
@@ -47,6 +55,10 @@ impl ReportVerifier {
             return Err(VerifyError::InvalidReport("the statement is not a report"));
         };
         report.signed.verify(committee)?;
+        let locked_vote = last_vote.filter(|_| committee.has_echo_round());
+        let lock = report.lock.take();
+        report.lock =
+            locked_vote.map(|vote| self.verify_lock(vote, lock, committee)).transpose()?;
         let (vote_view, blocks) = match (last_vote, &report.proof) {
             (None, None) => {
                 let genesis = committee.genesis_block();
@@ -63,7 +75,23 @@ impl ReportVerifier {
                 ));
             }
         };
+        self.locks.extend(locked_vote.zip(report.lock.clone()));
         Ok(VerifiedReport { chain: ReportedChain { node_id, view: vote_view, blocks }, report })
+    }
+
+    /// Without its lock, a broken enclave's vote for a fork could outweigh the one report of a commit.
+    fn verify_lock(
+        &self,
+        vote: BlockId,
+        attached: Option<Arc<Lock>>,
+        committee: &Committee,
+    ) -> Result<Arc<Lock>, VerifyError> {
+        if let Some(known) = self.locks.get(&vote) {
+            return Ok(known.clone());
+        }
+        let lock = attached.filter(|lock| lock.block == vote);
+        let lock = lock.ok_or(VerifyError::InvalidReport("the vote has no lock"))?;
+        lock.verify(committee).map(|()| lock)
     }
 
     fn verify_proof(
@@ -94,16 +122,17 @@ impl ReportVerifier {
     }
 }
 
-/// The reports of a new view as the leader sends them: each certificate is attached once.
+/// The reports of a new view as the leader sends them: each certificate and lock is attached once.
 /// `all_reports`, in the order of their verification, supply the justifications that were verified.
 pub(crate) fn compact_reports(
     selected: &[&VerifiedReport],
     all_reports: &[VerifiedReport],
 ) -> Vec<Report> {
     let get_key = |verified: &VerifiedReport| (verified.chain.view, verified.chain.blocks[0]);
-    let mut attached = BTreeSet::new();
+    let (mut attached, mut locked_votes) = (BTreeSet::new(), BTreeSet::new());
     let compact = |verified: &&VerifiedReport| {
         let mut report = verified.report.clone();
+        report.lock.take_if(|lock| !locked_votes.insert(lock.block));
         if let Some(proof) = &mut report.proof {
             let key = get_key(verified);
             let first = all_reports
@@ -137,8 +166,11 @@ mod tests {
             proposal_signature: voted.block.proposal_signature,
             justification: None,
         };
-        let report =
-            Report { signed: sign_statement(&committee, NodeId(1), statement), proof: Some(proof) };
+        let report = Report {
+            signed: sign_statement(&committee, NodeId(1), statement),
+            proof: Some(proof),
+            lock: None,
+        };
 
         let mut verifier = ReportVerifier::default();
         let error = verifier.verify_report(report, &committee).unwrap_err();

@@ -10,10 +10,14 @@ use super::Core;
 use crate::output::Outbox;
 
 impl Core {
-    /// Whether the counter or the log lacks the last vote. The node then counts as a fault (R4).
+    /// Whether the counter or the log lacks the last vote or its lock. The node then counts as a fault (R4).
     pub fn has_lost_last_vote(&self) -> bool {
         self.counter().has_lost_state
-            || self.get_last_vote().is_some_and(|vote| self.find_vote_proof(vote).is_none())
+            || self.get_last_vote().is_some_and(|vote| {
+                let has_lock = self.counter().lock.as_ref().is_some_and(|lock| lock.block == vote);
+                self.find_vote_proof(vote).is_none()
+                    || self.config.committee.has_echo_round() && !has_lock
+            })
     }
 
     pub(super) fn find_vote_proof(&self, vote: BlockId) -> Option<Arc<VoteProof>> {

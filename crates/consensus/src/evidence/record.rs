@@ -153,6 +153,7 @@ impl<F: FnMut(StatementRecord)> Extractor<'_, F> {
 
     fn extract_from_report(&mut self, report: &Report) {
         self.emit_statement(report.signed);
+        report.lock.iter().for_each(|lock| self.extract_from_lock(lock));
         if let Some(proof) = &report.proof
             && let Some(voted) = proof.headers.last()
         {

@@ -135,7 +135,10 @@ impl Node {
     fn receive_report(&mut self, view: u64, last_vote: BlockId) {
         let signed =
             self.sign_statement(Statement::Report { view: View(view), last_vote: Some(last_vote) });
-        self.receive_message(SIGNER_ID, Message::Report(Box::new(Report { signed, proof: None })));
+        self.receive_message(
+            SIGNER_ID,
+            Message::Report(Box::new(Report { signed, proof: None, lock: None })),
+        );
     }
 
     /// Runs until the queues are empty. Returns the kinds of all evidence since the start.

@@ -55,7 +55,9 @@ impl Observations {
     pub fn observe_message(&mut self, sender: NodeId, envelope: &Envelope, epochs: &EpochChain) {
         let (epoch, committee) = (envelope.epoch, epochs.get_committee(envelope.epoch).ok());
         let mut max_vote_count = usize::MAX;
-        if let (None, Message::Votes(votes)) = (committee, &envelope.message) {
+        if let (None, Message::Echoes(votes) | Message::Votes(votes)) =
+            (committee, &envelope.message)
+        {
             let vote_count = self.early_vote_counts.entry((epoch, sender)).or_default();
             max_vote_count = MAX_EARLY_VOTE_COUNT.saturating_sub(*vote_count);
             *vote_count += votes.len();
@@ -77,9 +79,15 @@ impl Observations {
                 let signed = build_proposal(block.header.compute_id(), block.proposal_signature);
                 observe(signed, Some(block.header));
             }
-            Message::Votes(votes) => {
+            Message::Lock(lock) => (lock.signatures.iter())
+                .for_each(|signed| observe(Some(signed.attach_to(lock.get_statement())), None)),
+            message @ (Message::Echoes(votes) | Message::Votes(votes)) => {
+                let build_statement = match message {
+                    Message::Echoes(_) => Statement::Proposal,
+                    _ => Statement::Vote,
+                };
                 for vote in votes.iter().take(max_vote_count) {
-                    let (statement, signature) = (Statement::Vote(vote.block), vote.signature);
+                    let (statement, signature) = (build_statement(vote.block), vote.signature);
                     observe(Some(SignedStatement { node_id: sender, statement, signature }), None);
                     observe(build_proposal(vote.block, vote.proposal_signature), None);
                 }
@@ -252,7 +260,7 @@ impl Checker {
     pub fn must_detect_old_counter(&self, host: &Host) -> bool {
         let mut own = host.disk.observations.iter().filter(|it| it.is_own);
         let newest_epoch = self.state_losses.get_signed_epoch(host.identity.get_enclave_id());
-        let Some(counter) = host.enclave.stored_counter else { return false };
+        let Some(counter) = &host.enclave.stored_counter else { return false };
         let enclave_id = find_enclave_id(self.get_committee(newest_epoch), host.identity.node_id());
         let last_vote = counter.last_vote.map(|vote| (vote.block.view, vote.block.height));
         let is_missing = |statement: Statement| match statement {

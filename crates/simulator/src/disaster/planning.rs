@@ -143,7 +143,7 @@ impl Simulation {
         }
         let later_proofs =
             installed_epochs.proofs().iter().skip(recovered.state.epochs().proofs().len());
-        let counter = host.enclave.stored_counter.filter(|_| !lacks_counter);
+        let counter = host.enclave.stored_counter.clone().filter(|_| !lacks_counter);
         // Small counts stand for the export's limit, and 0 for a report of version 0.1.0.
         let committed_count = environment.random.choose_from([0, 2, 192]);
         let (mut report, cause) = build_report(Survivor {

@@ -169,7 +169,8 @@ impl Host {
         environment.checker.check_output(&self.identity, output, environment.now)?;
         match output {
             Output::CallEnclave(_, request) if self.enclave.is_running() => {
-                let (node_id, counter) = (self.identity.node_id(), self.enclave.stored_counter);
+                let (node_id, counter) =
+                    (self.identity.node_id(), self.enclave.stored_counter.clone());
                 self.enclave.poll.check_request(node_id, request, counter)
             }
             _ => Ok(()),

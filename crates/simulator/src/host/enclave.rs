@@ -39,13 +39,13 @@ impl Enclave {
     }
 
     pub fn has_lost_state(&self) -> bool {
-        self.stored_counter.is_none_or(|counter| counter.has_lost_state)
+        self.stored_counter.as_ref().is_none_or(|counter| counter.has_lost_state)
     }
 
     pub fn start_process(&mut self, identity: &Identity, ledger_id: LedgerId) -> Counter {
         let signer =
-            Signer::new(identity.enclave_key.clone(), ledger_id, true, self.stored_counter);
-        *self.signer.insert(signer).counter()
+            Signer::new(identity.enclave_key.clone(), ledger_id, true, self.stored_counter.clone());
+        self.signer.insert(signer).counter().clone()
     }
 
     /// `keeps_write` tells whether the oldest write in flight reaches the disk.
@@ -61,12 +61,12 @@ impl Enclave {
     pub fn handle_request(&mut self, request: &Request) -> (Response, Option<WriteIndex>) {
         let signer = self.signer.as_mut().expect("only a running enclave receives requests");
         let response = signer.handle_request(request);
-        let counter = *signer.counter();
+        let counter = signer.counter().clone();
         let is_covered =
-            self.stored_counter.is_some_and(|stored| match request.find_proposal_view() {
+            self.stored_counter.as_ref().is_some_and(|stored| match request.find_proposal_view() {
                 // E4: a proposal or an echo needs only its view on disk.
                 Some(view) => (stored.epoch, stored.view) >= view,
-                None => stored == counter,
+                None => *stored == counter,
             });
         if is_covered {
             return (response, None);

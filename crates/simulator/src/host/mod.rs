@@ -329,6 +329,6 @@ impl Host {
     pub fn take_backup(&self) -> Backup {
         let mut disk = self.disk.clone();
         disk.discard_unsynced();
-        Backup { disk, counter: self.enclave.stored_counter }
+        Backup { disk, counter: self.enclave.stored_counter.clone() }
     }
 }

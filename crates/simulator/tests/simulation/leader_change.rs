@@ -106,8 +106,10 @@ fn a_view_start_with_an_invalid_signature_cannot_enter_the_view_certificate()
     let statement =
         Statement::ViewStart { view, base_height: base.height, base_digest: base.digest };
     let signed = SignedStatement { node_id, statement, signature: Signature::ZERO };
-    let messages =
-        [Message::Report(Box::new(Report { signed, proof: None })), Message::ViewStart(signed)];
+    let messages = [
+        Message::Report(Box::new(Report { signed, proof: None, lock: None })),
+        Message::ViewStart(signed),
+    ];
     for _ in 0..1000 {
         for message in messages.clone() {
             let packet = Packet::Message(Envelope { epoch: Epoch(0), message });

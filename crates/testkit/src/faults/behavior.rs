@@ -135,6 +135,8 @@ pub(super) fn reveals_chain(message: &Message) -> bool {
     matches!(
         message,
         Message::Proposal { .. }
+            | Message::Echoes(_)
+            | Message::Lock(_)
             | Message::Votes(_)
             | Message::Heartbeat { .. }
             | Message::Certificate(_)

@@ -1,7 +1,8 @@
-//! `delay-certificates`: as leader, proposes on time, and delays the second round that commits.
+//! `delay-certificates`: as leader, proposes on time, and delays the certificates that commit.
 //!
 //! It shows its chain to only a quorum of followers and withholds its own votes, so no block commits in
-//! one round. It then holds back the votes that would complete a quorum, for a time that grows slowly
+//! one round. With an echo round (S8) it shows one follower fewer, so only it can form a certificate.
+//! It then holds back the votes that would complete a quorum, for a time that grows slowly
 //! enough for any timer that follows the commit latency.
 
 use std::collections::VecDeque;
@@ -52,8 +53,9 @@ impl Behavior for DelayCertificates {
             Output::Send(recipients, envelope)
                 if context.is_leading() && reveals_chain(&envelope.message) =>
             {
-                let informed = iter_followers(context, context.committee().quorums().quorum)
-                    .map(Recipients::One);
+                let committee = context.committee();
+                let count = committee.quorums().quorum - usize::from(committee.has_echo_round());
+                let informed = iter_followers(context, count).map(Recipients::One);
                 for follower in
                     informed.filter(|follower| [Recipients::All, *follower].contains(&recipients))
                 {

@@ -35,7 +35,7 @@ impl Behavior for HideVotes {
         if self.last_view.replace(status.view).is_some_and(|view| view != status.view)
             && let Some(signed) = sign_false_report(context, status.view)
         {
-            let message = Message::Report(Box::new(Report { signed, proof: None }));
+            let message = Message::Report(Box::new(Report { signed, proof: None, lock: None }));
             if status.leader_id == context.replica.node_id() {
                 let envelope = Envelope { epoch: status.epoch, message };
                 context.deliver_input(Input::Message { sender: status.leader_id, envelope });

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use nuvale_consensus::{Message, Report};
+use nuvale_consensus::{Message, Report, Vote};
 use nuvale_types::{
-    Block, Certificate, Committee, Header, NodeId, NodeSignature, Signature, SignedStatement,
-    SigningKey, Statement, Timeout,
+    Block, BlockId, Certificate, Committee, Header, Lock, NodeId, NodeSignature, Signature,
+    SignedStatement, SigningKey, Statement, Timeout,
 };
 
 /// A node whose host and enclave keys are both exposed.
@@ -25,15 +25,9 @@ impl MessageSigner {
             Message::CommittedPage(page) => {
                 page.get_blocks_mut().iter_mut().for_each(|it| self.sign_block(&mut it.block));
             }
-            Message::Votes(votes) => {
-                for vote in votes {
-                    vote.signature = self.compute_signature(Statement::Vote(vote.block));
-                    if self.committee.get_leader(vote.block.view) == self.node_id {
-                        vote.proposal_signature =
-                            self.compute_signature(Statement::Proposal(vote.block));
-                    }
-                }
-            }
+            Message::Echoes(echoes) => self.sign_votes(echoes, Statement::Proposal),
+            Message::Lock(lock) => self.sign_lock(lock),
+            Message::Votes(votes) => self.sign_votes(votes, Statement::Vote),
             Message::Certificate(certificate)
             | Message::Heartbeat { certificate: Some(certificate), .. } => {
                 let Certificate { header, votes } = Arc::make_mut(certificate);
@@ -75,6 +69,20 @@ impl MessageSigner {
         }
     }
 
+    fn sign_votes(&self, votes: &mut [Vote], build_statement: fn(BlockId) -> Statement) {
+        for vote in votes {
+            vote.signature = self.compute_signature(build_statement(vote.block));
+            if self.committee.get_leader(vote.block.view) == self.node_id {
+                vote.proposal_signature = self.compute_signature(Statement::Proposal(vote.block));
+            }
+        }
+    }
+
+    fn sign_lock(&self, lock: &mut Arc<Lock>) {
+        let statement = lock.get_statement();
+        self.sign_share(&mut Arc::make_mut(lock).signatures, statement);
+    }
+
     fn sign_share(&self, shares: &mut [NodeSignature], statement: Statement) {
         for share in shares.iter_mut().filter(|share| share.node_id == self.node_id) {
             share.signature = self.compute_signature(statement);
@@ -110,6 +118,7 @@ impl MessageSigner {
                 proof.proposal_signature = self.compute_signature(Statement::Proposal(*vote));
             }
         }
+        report.lock.iter_mut().for_each(|lock| self.sign_lock(lock));
         self.sign_statement(&mut report.signed);
     }
 }

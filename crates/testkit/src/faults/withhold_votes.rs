@@ -9,7 +9,10 @@ pub(super) struct WithholdVotes;
 
 impl Behavior for WithholdVotes {
     fn handle_output(&mut self, context: &mut Context, output: Output) {
-        if !matches!(output, Output::Send(_, Envelope { message: Message::Votes(_), .. })) {
+        if !matches!(
+            output,
+            Output::Send(_, Envelope { message: Message::Echoes(_) | Message::Votes(_), .. })
+        ) {
             context.emit_output(output);
         }
     }

@@ -25,23 +25,32 @@ impl Branch {
     }
 
     fn send_message(&mut self, context: &mut Context, recipients: Recipients, message: Message) {
+        let mut early_vote = None;
         if let Message::Proposal { block, .. } = &message {
-            self.proposals.insert(block.header.compute_id());
+            let id = block.header.compute_id();
+            self.proposals.insert(id);
+            // S8: at most one branch gets a lock, and a broken enclave votes without one.
+            if context.committee().has_echo_round() {
+                early_vote = context.sign_vote(id, block.proposal_signature);
+            }
             if self.proposals.len() > MAX_REMEMBERED_PROPOSALS {
                 self.proposals.pop_first();
             }
         }
+        let messages = [Some(message), early_vote.map(|vote| Message::Votes(vec![vote]))];
         for &node_id in &self.audience {
             if [Recipients::All, Recipients::One(node_id)].contains(&recipients) {
-                context.send_message(Recipients::One(node_id), message.clone());
+                for message in messages.iter().flatten() {
+                    context.send_message(Recipients::One(node_id), message.clone());
+                }
             }
         }
     }
 
-    /// `input` without its votes for blocks that only `other` has proposed.
+    /// `input` without its echoes or votes for blocks that only `other` has proposed.
     fn remove_other_votes(&self, other: &Self, mut input: Input) -> Input {
         if let Input::Message { envelope, .. } = &mut input
-            && let Message::Votes(votes) = &mut envelope.message
+            && let Message::Echoes(votes) | Message::Votes(votes) = &mut envelope.message
         {
             votes.retain(|vote| {
                 self.proposals.contains(&vote.block) || !other.proposals.contains(&vote.block)
@@ -119,7 +128,10 @@ impl Fork {
                 self.twin.handle_input(context, input.clone())
             }
             Input::Message { sender, envelope } => match envelope.message {
-                Message::Votes(_) | Message::HaveBatches(_) => {
+                Message::Echoes(_)
+                | Message::Lock(_)
+                | Message::Votes(_)
+                | Message::HaveBatches(_) => {
                     let input =
                         self.twin_branch.remove_other_votes(&self.replica_branch, input.clone());
                     self.twin.handle_input(context, input);

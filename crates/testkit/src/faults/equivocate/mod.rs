@@ -1,12 +1,12 @@
-//! `equivocate`: as leader, builds two branches; as follower, votes for every branch and one more.
+//! `equivocate`: as leader, builds two branches; as follower, echoes and votes for every branch and one more.
 
 mod double_voter;
 mod fork;
 mod twin;
 
-use nuvale_consensus::{Envelope, Input, Message, Output, Timestamp};
+use nuvale_consensus::{Envelope, Input, Output, Timestamp};
 
-use self::double_voter::DoubleVoter;
+use self::double_voter::{DoubleVoter, Round};
 use self::fork::Fork;
 use super::behavior::{Behavior, Context};
 
@@ -14,7 +14,8 @@ use super::behavior::{Behavior, Context};
 pub(super) struct Equivocate {
     /// Set from the first entry of a view that this node leads until that view ends.
     fork: Option<Fork>,
-    voter: DoubleVoter,
+    /// Indexed by [`Round`].
+    voters: [DoubleVoter; 2],
 }
 
 impl Equivocate {
@@ -39,11 +40,12 @@ impl Behavior for Equivocate {
                 self.fork = Some(Fork::new(context));
             }
             Input::EnclaveRestarted(_) => self.fork = None,
-            Input::Message {
-                sender,
-                envelope: Envelope { epoch, message: Message::Votes(votes) },
-            } if *epoch == context.committee().epoch() && is_follower(context) => {
-                self.voter.echo_votes(context, *sender, votes);
+            Input::Message { sender, envelope: Envelope { epoch, message } }
+                if let Some((round, votes)) = Round::find_votes(message)
+                    && *epoch == context.committee().epoch()
+                    && is_follower(context) =>
+            {
+                self.voters[round as usize].answer_votes(context, *sender, round, votes);
             }
             _ => {}
         }
@@ -56,11 +58,12 @@ impl Behavior for Equivocate {
     fn handle_output(&mut self, context: &mut Context, output: Output) {
         match (self.find_fork(context), output) {
             (Some(fork), output) => fork.route_replica_output(context, output),
-            (None, Output::Send(_, Envelope { message: Message::Votes(votes), .. }))
-                if is_follower(context) =>
+            (None, Output::Send(_, Envelope { ref message, .. }))
+                if let Some((round, votes)) = Round::find_votes(message)
+                    && is_follower(context) =>
             {
                 let leader_id = context.replica.get_status().leader_id;
-                self.voter.echo_votes(context, leader_id, &votes);
+                self.voters[round as usize].answer_votes(context, leader_id, round, votes);
             }
             (None, output) => context.emit_output(output),
         }

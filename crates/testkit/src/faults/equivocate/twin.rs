@@ -15,7 +15,7 @@ pub(super) struct Twin {
 fn answer_enclave_request(context: &mut Context, request: Request) -> Response {
     let statements = match request {
         Request::Propose(header) => vec![Statement::Proposal(header.compute_id())],
-        Request::Vote { headers, vote_count } => {
+        Request::Vote { headers, vote_count, .. } => {
             let voted = &headers[headers.len() - vote_count as usize..];
             voted.iter().map(|header| Statement::Vote(header.compute_id())).collect()
         }
