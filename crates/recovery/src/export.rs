@@ -43,10 +43,14 @@ pub enum UnprovedLog {
 pub fn build_report(survivor: Survivor) -> (SurvivorReport, Option<UnprovedLog>) {
     let Survivor { node_id, host_key, mut recovered, missing_history, later_proofs, .. } = survivor;
     recovered.add_attached_blocks(&survivor.attachments);
+    let lock = survivor.counter.as_ref().ok().and_then(|counter| counter.lock.clone());
     let cause = survivor.counter.and_then(|counter| check_counter(&counter, &recovered)).err();
     let kind = if cause.is_some() { ReportKind::Unproved } else { ReportKind::Complete };
     recovered.uncommitted_blocks.splice(0..0, survivor.committed_blocks);
-    (SurvivorReport { kind, node_id, host_key, recovered, missing_history, later_proofs }, cause)
+    (
+        SurvivorReport { kind, node_id, host_key, recovered, missing_history, later_proofs, lock },
+        cause,
+    )
 }
 
 /// Only the counter shows a wipe or a restore (R4). A node that has lost state may have caught up,

@@ -21,7 +21,7 @@ use nuvale_execution::{
 };
 use nuvale_types::{
     Batch, BlockRef, Certificate, Committee, Configuration, ConfigurationChange,
-    ConfigurationRecord, Epoch, EpochChain, EpochProof, Height, NodeId, RecoveryPlan,
+    ConfigurationRecord, Epoch, EpochChain, EpochProof, Height, Lock, NodeId, RecoveryPlan,
     VerifiedCertificate, View,
 };
 
@@ -79,7 +79,8 @@ pub fn get_min_survivor_count(committee: &Committee) -> usize {
 }
 
 impl RebuiltChain {
-    /// `certificates`, from receipts and standby nodes, can decide a fork whose leader is not in `survivors`.
+    /// The valid ones among `locks` can decide any fork, and `certificates`, from receipts and standby nodes,
+    /// one whose leader is not in `survivors`.
     /// The result has every committed block only if enough of the logs are complete, and if
     /// [`Self::find_dropped_fork`] is `None`. [`crate::plan_recovery`] checks both.
     ///
@@ -87,12 +88,13 @@ impl RebuiltChain {
     /// If `survivors` is empty.
     pub fn from_logs(
         survivors: &Survivors,
+        locks: &[Arc<Lock>],
         certificates: &[VerifiedCertificate],
     ) -> Result<Self, RebuildError> {
         let reported = ReportedBlocks::new(survivors)?;
         let state = certified::derive_state(survivors, &reported)?;
         let (uncertified, fork) =
-            uncertified::select_chain(&state, survivors, &reported, certificates)?;
+            uncertified::select_chain(&state, survivors, &reported, locks, certificates)?;
         // A true snapshot is of a committed block, which some survivor holds as one of its voters.
         certified::check_snapshots(survivors, |snapshot| {
             snapshot.get_epoch_and_height() <= state.get_epoch_and_height()

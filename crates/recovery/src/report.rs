@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_execution::{CommittedState, FullBlock, HistoryReport, Recovered};
 use nuvale_types::encoding::{decode, decode_prefix, encode, encode_into};
 use nuvale_types::{
-    Block, Committee, Domain, Epoch, EpochChain, EpochProof, Height, LedgerId, NodeId, ProofOrigin,
-    PublicKey, Signature, SigningKey, VerifyError,
+    Block, Committee, Domain, Epoch, EpochChain, EpochProof, Height, LedgerId, Lock, NodeId,
+    ProofOrigin, PublicKey, Signature, SigningKey, VerifyError,
 };
 
 /// Releases 0.4.0 to 0.7.0 started the report of a node that lacks history with one of these. The first
@@ -19,6 +19,8 @@ const MISSING_BLOCKS_TAG: u8 = 4;
 const HISTORY_TAG: u8 = 6;
 /// Precedes all of those if the node's machine knows epochs that its log has not reached.
 const LATER_PROOFS_TAG: u8 = 5;
+/// Precedes everything if the node's counter has a lock.
+const LOCK_TAG: u8 = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
@@ -51,7 +53,7 @@ struct Content {
 }
 
 impl Content {
-    /// `prefix` states the missing history and the later epoch proofs.
+    /// `prefix` states the lock, the later epoch proofs and the missing history.
     fn encode_signed_bytes(&self, prefix: &[u8]) -> Vec<u8> {
         let mut bytes = [&Domain::SurvivorReport.encode(&()), prefix].concat();
         encode_into(&mut bytes, self);
@@ -103,6 +105,8 @@ pub struct SurvivorReport {
     pub missing_history: HistoryReport,
     /// The saved proofs that follow those of the log. They are not verified, and an epoch may have two.
     pub later_proofs: Vec<Arc<EpochProof>>,
+    /// The lock in the node's counter (E9). It is not verified, and may be of an earlier epoch.
+    pub lock: Option<Arc<Lock>>,
 }
 
 impl SurvivorReport {
@@ -116,10 +120,11 @@ impl SurvivorReport {
             recent_blocks: self.recovered.recent_blocks.clone(),
             full_blocks: self.recovered.uncommitted_blocks.clone(),
         };
-        let mut bytes = match self.later_proofs.is_empty() {
-            true => Vec::new(),
-            false => encode(&(LATER_PROOFS_TAG, &self.later_proofs)),
-        };
+        let mut bytes =
+            self.lock.as_ref().map(|lock| encode(&(LOCK_TAG, lock))).unwrap_or_default();
+        if !self.later_proofs.is_empty() {
+            encode_into(&mut bytes, &(LATER_PROOFS_TAG, &self.later_proofs));
+        }
         encode_into(&mut bytes, &(HISTORY_TAG, &self.missing_history));
         let signature = host_key.sign(&content.encode_signed_bytes(&bytes));
         encode_into(&mut bytes, &ReportFile { content, host_key: self.host_key, signature });
@@ -129,7 +134,11 @@ impl SurvivorReport {
     /// Verifies the report's signature, epoch proofs and certificate. Frees `bytes` before that, because
     /// they can be several GiB.
     pub fn decode(bytes: Vec<u8>, genesis: &Committee) -> Result<Self, ReportError> {
-        let (mut later_proofs, mut rest) = (Vec::new(), &bytes[..]);
+        let (mut lock, mut later_proofs, mut rest) = (None, Vec::new(), &bytes[..]);
+        if let [LOCK_TAG, tail @ ..] = rest {
+            rest = tail;
+            lock = Some(decode_prefix(&mut rest).map_err(ReportError::Malformed)?);
+        }
         if let [LATER_PROOFS_TAG, tail @ ..] = rest {
             rest = tail;
             later_proofs = decode_prefix(&mut rest).map_err(ReportError::Malformed)?;
@@ -159,6 +168,6 @@ impl SurvivorReport {
             uncommitted_blocks: content.full_blocks,
             last_votes: Default::default(),
         };
-        Ok(Self { kind, node_id, host_key, recovered, missing_history, later_proofs })
+        Ok(Self { kind, node_id, host_key, recovered, missing_history, later_proofs, lock })
     }
 }

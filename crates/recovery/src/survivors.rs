@@ -85,8 +85,10 @@ impl<'input> Survivors<'input> {
         let certificates = others.iter().filter_map(|(_, log)| log.state.certificate());
         let certificates = certificates.chain(self.receipts.iter().map(|receipt| &receipt.value));
         let logs = sources.into_iter().map(|(node_id, log)| (node_id, log.clone())).collect();
-        let mut chain = RebuiltChain::from_logs(&logs, &Vec::from_iter(certificates.cloned()))
-            .map_err(|source| self.name_report(source))?;
+        let locks = Vec::from_iter(self.reports.values().filter_map(|it| it.value.lock.clone()));
+        let mut chain =
+            RebuiltChain::from_logs(&logs, &locks, &Vec::from_iter(certificates.cloned()))
+                .map_err(|source| self.name_report(source))?;
         others.iter().for_each(|(node_id, log)| chain.add_standby_node(*node_id, &log.state));
         Ok(chain)
     }

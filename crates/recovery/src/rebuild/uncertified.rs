@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nuvale_execution::{Ancestry, CommittedState, ExecutedBlock, FullBlock, validate_block};
-use nuvale_types::{Digest, Header, NodeId, VerifiedCertificate, VerifyError};
+use nuvale_types::{Digest, Header, Lock, NodeId, VerifiedCertificate, VerifyError};
 
 use super::certified::find_current_certificate;
 use super::reported_blocks::ReportedCopy;
@@ -44,11 +44,12 @@ pub(super) fn select_chain(
     state: &CommittedState,
     survivors: &Survivors,
     reported: &ReportedBlocks,
+    locks: &[Arc<Lock>],
     certificates: &[VerifiedCertificate],
 ) -> Result<SelectedChain, RebuildError> {
     let mut tree = BlockTree { state, reported, blocks: BTreeMap::new() };
     reported.iter_copies().try_for_each(|copies| tree.add_block(copies))?;
-    let (tip, fork) = tree.select_tip(survivors, certificates)?;
+    let (tip, fork) = tree.select_tip(survivors, locks, certificates)?;
     let chain = tree.iter_chain(tip).map(|block| block.executed.clone()).collect();
     Ok((chain, fork))
 }
@@ -108,6 +109,7 @@ impl BlockTree<'_> {
     fn select_tip(
         &self,
         survivors: &Survivors,
+        locks: &[Arc<Lock>],
         certificates: &[VerifiedCertificate],
     ) -> Result<(Digest, Option<Fork>), RebuildError> {
         let committee = self.state.committee();
@@ -132,6 +134,12 @@ impl BlockTree<'_> {
             let min_holder_count =
                 committee.get_one_round_threshold() - get_lowest_threshold(committee) + 1;
             candidates.retain(|block| block.holders.len() >= min_holder_count);
+            // S8: every block that has committed in this view lies on one chain with each of its locks.
+            for lock in locks.iter().filter(|lock| Some(lock.block.view) == view) {
+                if committee.has_echo_round() && lock.verify(committee).is_ok() {
+                    candidates.retain(|block| !self.conflicts_with(block, lock.block.digest));
+                }
+            }
         }
         let mut fork = None;
         if let Some([block, _]) = find_conflict(&candidates) {
@@ -139,7 +147,10 @@ impl BlockTree<'_> {
             let leader_id = committee.get_leader(view);
             // A plan may keep the keys of a node that has a report, so that leader gets an error.
             if !survivors.contains_key(&leader_id) {
-                candidates.retain(|block| !self.conflicts_with_certificate(block, certificates));
+                // Committed blocks lie on one chain.
+                for committed in certificates.iter().map(VerifiedCertificate::committed_block) {
+                    candidates.retain(|block| !self.conflicts_with(block, committed.digest));
+                }
                 fork = Some(Fork::Resolved(Equivocation { leader_id, view, height }));
             }
         }
@@ -162,18 +173,12 @@ impl BlockTree<'_> {
         self.iter_chain(digest).any(|block| block.executed.full_block.id.digest == ancestor)
     }
 
-    /// Committed blocks lie on one chain.
-    fn conflicts_with_certificate(
-        &self,
-        block: &HeldBlock,
-        certificates: &[VerifiedCertificate],
-    ) -> bool {
+    /// Whether the tree has the block `other`, on another branch than `block`.
+    fn conflicts_with(&self, block: &HeldBlock, other: Digest) -> bool {
         let digest = block.executed.full_block.id.digest;
-        certificates.iter().map(|it| it.committed_block().digest).any(|committed| {
-            self.blocks.contains_key(&committed)
-                && !self.has_ancestor(committed, digest)
-                && !self.has_ancestor(digest, committed)
-        })
+        self.blocks.contains_key(&other)
+            && !self.has_ancestor(other, digest)
+            && !self.has_ancestor(digest, other)
     }
 
     fn describe_conflict(

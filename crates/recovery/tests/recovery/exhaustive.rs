@@ -254,7 +254,7 @@ impl Tree {
 
     /// A plan that drops a fork counts no uncertified entry, so no acknowledged block may conflict with it.
     fn check_dropped_fork(&self, case: &Case<'_>, survivors: &BTreeMap<NodeId, Recovered>) {
-        let chain = RebuiltChain::from_logs(survivors, &[]).unwrap();
+        let chain = RebuiltChain::from_logs(survivors, &[], &[]).unwrap();
         let tip_index = self.find_index(get_tip(&chain).digest);
         for block in iter_indexes(case.acknowledged & !self.chains[tip_index]) {
             assert_ne!(self.chains[block] & 1 << tip_index, 0, "{}", case.description);

@@ -37,7 +37,7 @@ fn rebuild_logs(
     logs: &BTreeMap<NodeId, Recovered>,
     certificates: &[VerifiedCertificate],
 ) -> Result<RebuiltChain, RebuildError> {
-    let chain = RebuiltChain::from_logs(logs, certificates)?;
+    let chain = RebuiltChain::from_logs(logs, &[], certificates)?;
     chain.find_dropped_fork().cloned().map_or(Ok(chain), Err)
 }
 

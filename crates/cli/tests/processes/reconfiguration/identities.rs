@@ -94,7 +94,7 @@ pub async fn reuse_member_id(cluster: &mut TestCluster) {
     }
     let mut configuration = epochs.current().configuration().clone();
     configuration.members.push(member);
-    let plan = RebuiltChain::from_logs(&survivors, &[]).unwrap().build_plan(configuration);
+    let plan = RebuiltChain::from_logs(&survivors, &[], &[]).unwrap().build_plan(configuration);
     let signatures = sign_as_operators(cluster, |id, key| plan.sign(id, key));
     let proof = plan.build_proof(epochs.current(), &signatures).unwrap();
     epochs.extend(Arc::new(proof)).unwrap();
