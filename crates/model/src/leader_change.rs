@@ -151,5 +151,6 @@ impl State {
     pub(crate) fn enter_view(&mut self, leader: Leader, bases: BlockSet) {
         self.view += 1;
         (self.leader, self.bases, self.next_proposal) = (leader, bases, NextProposal::Any);
+        self.voters.iter_mut().for_each(|voter| voter.next_echo = NextProposal::Any);
     }
 }

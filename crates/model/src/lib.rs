@@ -1,4 +1,4 @@
-//! A [Stateright](https://www.stateright.rs) model of rules S1 to S4, V2 to V5, E1, E2 and E4.
+//! A [Stateright](https://www.stateright.rs) model of rules S1 to S4, S8, V2 to V5, E1, E2 and E4.
 //!
 //! The adversary controls the network, every timer, the leader schedule, `quorum - 1` hosts and
 //! `max_faulty` of their enclaves. The model explores every execution with a bounded number of
@@ -6,6 +6,7 @@
 //!
 //! - A signature depends only on lower views and on ancestors in its own view. So views run one
 //!   after another, and one step proposes a block and casts all its votes.
+//! - An echo that completes no lock only restricts its enclave, so a block has a quorum of echoes or none.
 //! - A broken enclave has no state: it votes for every block and reports any block.
 //! - Nodes with the same kind of host and the same last vote are interchangeable.
 //!

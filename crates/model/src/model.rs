@@ -16,10 +16,11 @@ pub enum Action {
         leader: Leader,
         bases: BlockSet,
     },
-    /// Proposes a block. All broken enclaves vote for it, and the intact ones in `voter_mask`.
+    /// Proposes a block. All broken enclaves echo it and vote for it, and the intact ones in the masks.
     Propose {
         parent: BlockIndex,
         prepared: BlockIndex,
+        echo_mask: u16,
         voter_mask: u16,
     },
     Restart {
@@ -54,8 +55,9 @@ impl Model for Scope {
         let mut state = previous.clone();
         match action {
             Action::EnterView { leader, bases } => state.enter_view(leader, bases),
-            Action::Propose { parent, prepared, voter_mask } => {
-                self.propose_block(&mut state, parent, prepared, voter_mask);
+            Action::Propose { parent, prepared, echo_mask, voter_mask } => {
+                self.echo_next_block(&mut state, echo_mask);
+                self.propose_block(&mut state, (parent, prepared), echo_mask != 0, voter_mask);
             }
             Action::Restart { voter_index } => self.restart_voter(&mut state, voter_index),
         }

@@ -5,7 +5,7 @@ use nuvale_types::Quorums;
 /// A weakened rule or assumption. Each one must lead to a fork.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mutation {
-    /// S4: one vote fewer commits in one round.
+    /// S4: one vote fewer commits in one round, however many echoes the block has.
     SmallerFastQuorum,
     /// V4: the report of a leader that signed two chains is not replaced.
     KeepLeaderReport,
@@ -25,6 +25,16 @@ pub enum Mutation {
     ProposeInUnstoredView,
     /// S3: a vote leaves the enclave before the counter is on disk.
     SkipCounterSync,
+    /// E4: a restarted enclave echoes in its stored view, whose echoes it has forgotten.
+    EchoAfterRestart,
+    /// S8: one echo fewer forms a lock.
+    SmallerEchoQuorum,
+    /// S8: hosts sign the echoes, so a malicious one echoes every block.
+    EchoWithHostKey,
+    /// S8: an honest host votes without a lock.
+    VoteWithoutLock,
+    /// V2: a report needs no lock.
+    AcceptReportWithoutLock,
     /// `max_faulty + 1` enclaves are broken.
     ExtraBrokenEnclave,
     /// `quorum` hosts are malicious.
@@ -42,6 +52,8 @@ pub struct Scope {
     /// Omits behavior that gives the adversary no further option under the correct rules: leaders
     /// with intact enclaves, restarts, and blocks that no valid report can name.
     pub is_reduced: bool,
+    /// S8: votes need locks, and `quorum` of them commit in one round.
+    pub has_echo_round: bool,
     pub mutation: Option<Mutation>,
 }
 
@@ -55,6 +67,7 @@ impl Scope {
             max_blocks,
             max_views: max_blocks as u8,
             is_reduced: false,
+            has_echo_round: false,
             mutation: None,
         }
     }
@@ -65,18 +78,28 @@ impl Scope {
         Self { is_reduced: true, ..self }
     }
 
+    /// Sets [`Scope::has_echo_round`].
+    #[must_use]
+    pub fn with_echo_round(self) -> Self {
+        Self { has_echo_round: true, ..self }
+    }
+
     pub(crate) fn has(&self, mutation: Mutation) -> bool {
         self.mutation == Some(mutation)
     }
 
+    fn get_one_round_threshold(&self) -> usize {
+        if self.has_echo_round { self.quorums.quorum } else { self.quorums.fast_quorum }
+    }
+
     pub(crate) fn get_fast_quorum(&self) -> usize {
-        self.quorums.fast_quorum - usize::from(self.has(Mutation::SmallerFastQuorum))
+        self.get_one_round_threshold() - usize::from(self.has(Mutation::SmallerFastQuorum))
     }
 
     /// V4.
     pub(crate) fn get_min_report_count(&self) -> usize {
-        let Quorums { node_count, max_faulty, quorum, fast_quorum, .. } = self.quorums;
-        fast_quorum + quorum - node_count - max_faulty
+        let Quorums { node_count, max_faulty, quorum, .. } = self.quorums;
+        self.get_one_round_threshold() + quorum - node_count - max_faulty
             + usize::from(self.has(Mutation::LargerReportCount))
     }
 

@@ -76,10 +76,11 @@ pub(crate) struct Voter {
     pub last_vote: BlockIndex,
     /// The last vote in the counter on disk.
     pub stored_vote: BlockIndex,
+    pub next_echo: NextProposal,
 }
 
-/// E1 and E4: what the leader's enclave, if intact, may propose next. A restart erases it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// E1 and E4: what an intact enclave may propose or echo next. A restart erases it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum NextProposal {
     Any,
     ChildOf(BlockIndex),
@@ -108,6 +109,7 @@ impl State {
             is_host_honest: node_index >= scope.get_malicious_count(),
             last_vote: GENESIS,
             stored_vote: GENESIS,
+            next_echo: NextProposal::Any,
         };
         let genesis =
             Block { chain, is_reportable: true, has_quorum_certificate: true, ..Block::default() };

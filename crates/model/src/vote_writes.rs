@@ -7,6 +7,7 @@
 use stateright::{Model, Property};
 
 pub const VOTE_IS_RECOVERABLE: &str = "a restart finds every block up to the counter's vote";
+pub const LOCK_IS_RECOVERABLE: &str = "a restart finds the lock of the counter's vote";
 pub const VOTE_IS_STORED: &str = "the counter has every released vote";
 
 /// A weakened rule. Each one must break one of the properties.
@@ -15,6 +16,8 @@ pub enum WriteMutation {
     /// The log and the counter are written concurrently.
     RequestBeforeLogWrite,
     ReleaseBeforeCounterWrite,
+    /// E9: the lock goes into the next write of the log, and not into that of the counter.
+    LogLockAfterVote,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +31,7 @@ pub struct WriteScope {
 pub struct WriteState {
     logged_count: u8,
     stored_vote: u8,
+    stored_lock: u8,
     released_vote: u8,
     // A power loss erases the rest.
     appended_count: u8,
@@ -73,7 +77,10 @@ impl Model for WriteScope {
             (AppendBlock, _) if state.appended_count < self.block_count => {
                 state.appended_count += 1
             }
-            (WriteLog, _) if state.logged_count < state.appended_count => state.logged_count += 1,
+            (WriteLog, _) if state.logged_count < state.appended_count => {
+                (state.logged_count, state.stored_lock) =
+                    (state.logged_count + 1, state.stored_vote);
+            }
             (ReportDurable, _) => state.durable_count = state.logged_count,
             (RequestVote { end }, None)
                 if end <= state.durable_count || self.mutation == Some(RequestBeforeLogWrite) =>
@@ -82,6 +89,9 @@ impl Model for WriteScope {
             }
             (WriteCounter, Some((end, false))) => {
                 (state.stored_vote, state.request) = (end, Some((end, true)));
+                if self.mutation != Some(LogLockAfterVote) {
+                    state.stored_lock = end;
+                }
             }
             (ReleaseVote, Some((end, is_written)))
                 if is_written || self.mutation == Some(ReleaseBeforeCounterWrite) =>
@@ -102,6 +112,9 @@ impl Model for WriteScope {
         vec![
             Property::always(VOTE_IS_RECOVERABLE, |_, state: &WriteState| {
                 state.stored_vote <= state.logged_count
+            }),
+            Property::always(LOCK_IS_RECOVERABLE, |_, state: &WriteState| {
+                state.stored_lock == state.stored_vote
             }),
             Property::always(VOTE_IS_STORED, |_, state: &WriteState| {
                 state.released_vote <= state.stored_vote

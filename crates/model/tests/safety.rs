@@ -82,6 +82,47 @@ fn each_mutation_forks_seven_nodes() {
 }
 
 #[test]
+fn an_echo_round_never_forks() {
+    check_exhaustively(Scope::new(7, 2, 2).with_echo_round());
+    check_exhaustively(Scope::new(7, 2, 3).with_echo_round().reduce());
+    check_random_executions(Scope::new(7, 2, 12).with_echo_round().reduce(), 20_000);
+    for (node_count, max_faulty) in [(6, 1), (8, 2), (9, 2), (10, 3)] {
+        check_exhaustively(Scope::new(node_count, max_faulty, 2).with_echo_round().reduce());
+    }
+}
+
+#[test]
+fn each_mutation_forks_seven_nodes_with_an_echo_round() {
+    use Mutation::*;
+    let reduced_cases = [
+        (SmallerFastQuorum, 2),
+        (SmallerEchoQuorum, 3),
+        (EchoWithHostKey, 3),
+        (VoteWithoutLock, 3),
+        (AcceptReportWithoutLock, 3),
+        (LargerReportCount, 2),
+        (AcceptStaleReport, 2),
+        (AcceptOtherViewCertificate, 3),
+        (ExtraBrokenEnclave, 2),
+        (ExtraMaliciousHost, 2),
+    ];
+    for (mutation, max_blocks) in reduced_cases {
+        assert_fork(mutation, Scope::new(7, 2, max_blocks).with_echo_round().reduce());
+    }
+    assert_fork(SkipCounterSync, Scope::new(7, 2, 2).with_echo_round());
+    assert_fork(EchoAfterRestart, Scope::new(7, 2, 3).with_echo_round());
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn an_echo_round_never_forks_in_larger_scopes() {
+    check_exhaustively(Scope::new(7, 2, 3).with_echo_round());
+    check_exhaustively(Scope::new(7, 2, 4).with_echo_round().reduce());
+    check_exhaustively(Scope::new(9, 2, 3).with_echo_round().reduce());
+    check_random_executions(Scope::new(7, 2, 15).with_echo_round().reduce(), 500_000);
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn four_nodes_never_fork_in_larger_scopes() {
     check_exhaustively(Scope::new(4, 1, 5));

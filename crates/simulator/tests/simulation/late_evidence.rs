@@ -83,8 +83,11 @@ impl Cluster {
             let statement = Statement::Report { view, last_vote: None };
             let proof =
                 VoteProof { headers, proposal_signature: proposal.signature, justification: None };
-            let report =
-                Report { signed: SignedStatement { statement, ..proposal }, proof: Some(proof) };
+            let report = Report {
+                signed: SignedStatement { statement, ..proposal },
+                proof: Some(proof),
+                lock: None,
+            };
             let envelope =
                 Envelope { epoch: template.epoch, message: Message::Report(report.into()) };
             for host_index in HONEST_HOSTS {
