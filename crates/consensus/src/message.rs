@@ -52,6 +52,10 @@ pub enum Message {
         view: View,
         roles: Roles,
     },
+    /// Answers [`Message::Roles`] with [`Acknowledgement::vote_latency_us`].
+    VoteLatency {
+        latency_us: u32,
+    },
 
     /// V1: the sender's timeout, or the quorum of timeouts on which it entered its view.
     Timeouts(Vec<Timeout>),

@@ -107,6 +107,9 @@ impl Forgery<'_> {
                 self.alter_certificate(certificate);
             }
             Message::Heartbeat { proposal, .. } => self.alter_block_id(proposal),
+            Message::VoteLatency { latency_us } => {
+                *latency_us = u32::from_le_bytes(self.random.draw_bytes())
+            }
             Message::Roles { roles, .. } => alter_list(&mut roles.ingress_ids, self.random),
             Message::Timeouts(timeouts) => {
                 let (identity, mut view) = (&self.forger.identity, timeouts[0].view);

@@ -119,6 +119,9 @@ impl Replica {
                 self.handle_heartbeat(sender, proposal, needs_votes);
                 certificate.map_or(Ok(()), |certificate| self.handle_certificate(certificate))?;
             }
+            Message::VoteLatency { latency_us } => {
+                self.roles.record_reported_latency(sender, latency_us)
+            }
             Message::Roles { view, roles } => self.handle_roles(sender, view, roles)?,
             Message::Timeouts(timeouts) => {
                 self.pacemaker.handle_timeouts(sender, &timeouts, &mut self.environment)?
@@ -255,6 +258,7 @@ impl Replica {
             EnclaveEvent::Echoed(echoes) => self.send_echoes(echoes),
             EnclaveEvent::Voted { votes, ready_at } => {
                 self.pacemaker.record_vote(ready_at, self.environment.now());
+                self.roles.record_own_vote(ready_at, self.environment.now());
                 self.repeater.send_votes(
                     votes.clone(),
                     self.roles.get_roles(),

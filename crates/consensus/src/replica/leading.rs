@@ -127,6 +127,9 @@ impl Replica {
             return;
         };
         self.roles.record_proposal(id, &mut self.environment);
+        if self.roles.poll_handover(self.environment.now()) {
+            self.pacemaker.end_view(&mut self.environment);
+        }
         let origins = self.availability.list_origins(&block);
         self.environment.outbox.broadcast(Message::Proposal { block: block.clone(), origins });
         // S1: the leader validates and votes as any other node does.

@@ -1,4 +1,4 @@
-//! The leader's choice of the ingress nodes, the collector, and the nodes that are too slow to relay.
+//! The leader's choice of the ingress nodes, the collector and the relays.
 //!
 //! It measures each node by the time from a proposal to that node's vote, which covers the node's
 //! link, processors and disk. A node keeps its role until it fails, because moving writers costs
@@ -20,8 +20,9 @@ use crate::ranking::find_ranked;
 pub(super) const PERIOD: Duration = Duration::from_millis(250);
 /// A vote for an older proposal is not measured.
 const MAX_TRACKED_PROPOSALS: usize = 1024;
-/// A node is slow while its latency exceeds one and a half times the reference by this margin...
-const SLOW_MARGIN: Duration = Duration::from_millis(2);
+/// A node is slow while its latency exceeds this share of the reference by the margin...
+const MAX_LATENCY_PERCENT: u32 = 115;
+const SLOW_MARGIN: Duration = Duration::from_millis(1);
 /// ...and loses its role after this many such periods in a row.
 const MAX_SLOW_PERIOD_COUNT: u32 = 2;
 /// Writers avoid an ingress node that originates less than one in this many parts of its share...
@@ -30,8 +31,6 @@ const AVOIDED_SHARE_DIVISOR: usize = 8;
 const MIN_SUBMISSIONS_PER_NODE: usize = 32;
 /// ...and it loses its role after this many such periods in a row, within which writers can arrive.
 const MAX_AVOIDED_PERIOD_COUNT: u32 = 3;
-/// A node relays nothing while its average latency exceeds this share of the median.
-const MAX_RELAY_LATENCY_PERCENT: u32 = 125;
 /// A node that has lost a role is the last choice for this long. It may be fast only without one.
 const DEMOTION_DURATION: Duration = Duration::from_secs(30);
 
@@ -159,7 +158,8 @@ impl RoleAssigner {
             };
             node.average_latency.record_duration(node.latency.min(PERIOD));
         }
-        let max_latency = self.get_reference_latency(roles) * 3 / 2 + SLOW_MARGIN;
+        let max_latency =
+            self.get_reference_latency(roles) * MAX_LATENCY_PERCENT / 100 + SLOW_MARGIN;
         let total_bytes: usize = self.nodes.values().map(|node| node.originated_bytes).sum();
         let min_bytes =
             match self.submission_count >= MIN_SUBMISSIONS_PER_NODE * self.ingress_node_count {
@@ -216,21 +216,20 @@ impl RoleAssigner {
         let holders =
             (0..self.ingress_node_count).map(|index| roles.ingress_ids.get(index).copied());
         let ingress_ids = holders.filter_map(choose_node).collect();
-        Roles { collector_id, ingress_ids, slow_ids: self.list_slow_nodes(peers), ..*roles }
+        let next_roles = Roles { collector_id, ingress_ids, relay_ids: Vec::new(), ..*roles };
+        Roles { relay_ids: self.list_relays(&next_roles, peers), ..next_roles }
     }
 
-    /// At most `max_faulty`, because the other nodes carry their load.
-    fn list_slow_nodes(&self, peers: &ConnectedPeers) -> Vec<NodeId> {
-        let get_latency = |(node_id, node): (&NodeId, &NodeRecord)| match peers.contains(*node_id) {
-            true => (node.average_latency.get_duration(), *node_id),
-            false => (PERIOD, *node_id),
-        };
-        let mut nodes: Vec<_> = self.nodes.iter().map(get_latency).collect();
-        nodes.sort_unstable_by_key(|node| Reverse(*node));
-        let max_latency = nodes[nodes.len() / 2].0 * MAX_RELAY_LATENCY_PERCENT / 100;
-        let slow = nodes.into_iter().take(self.max_faulty).filter(|(it, _)| *it > max_latency);
-        let mut node_ids: Vec<_> = slow.map(|(_, node_id)| node_id).collect();
-        node_ids.sort_unstable();
-        node_ids
+    /// Leaves out the slow nodes, up to `max_faulty` with the disconnected ones: the others carry their load.
+    fn list_relays(&self, roles: &Roles, peers: &ConnectedPeers) -> Vec<NodeId> {
+        let connected = self.nodes.iter().filter(|(node_id, _)| peers.contains(**node_id));
+        let mut nodes: Vec<_> =
+            connected.map(|(id, node)| (node.average_latency.get_duration(), *id)).collect();
+        nodes.sort_unstable();
+        let median = nodes.get(nodes.len() / 2).map_or(Duration::ZERO, |(latency, _)| *latency);
+        let max_latency = median * MAX_LATENCY_PERCENT / 100 + SLOW_MARGIN;
+        let fast_count = nodes.partition_point(|(latency, _)| *latency <= max_latency);
+        nodes.truncate(fast_count.max(self.nodes.len() - self.max_faulty));
+        nodes.into_iter().map(|(_, node_id)| node_id).filter(|id| !roles.has_role(*id)).collect()
     }
 }

@@ -1,6 +1,7 @@
 //! Tracks the roles of a cluster whose votes do not go to all nodes. The leader assigns them.
 
 mod assigner;
+mod handover;
 mod lock_watch;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,7 @@ use nuvale_flow::peer::Roles;
 use nuvale_types::{BlockId, Height, NodeId, VerifyError, View};
 
 use self::assigner::RoleAssigner;
+use self::handover::Handover;
 use self::lock_watch::LockWatch;
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
@@ -27,13 +29,21 @@ pub(crate) struct RoleTracker {
     /// Set from this node's first proposal in `view`.
     assigner: Option<RoleAssigner>,
     lock_watch: LockWatch,
+    handover: Handover,
 }
 
 impl RoleTracker {
     pub fn new(config: EpochConfig, view: View, outbox: &mut Outbox) -> Self {
         let roles = Arc::new(Roles::from_leader(config.committee.get_leader(view)));
         outbox.push(Output::SetRoles(roles.clone()));
-        Self { config, view, roles, assigner: None, lock_watch: LockWatch::default() }
+        Self {
+            config,
+            view,
+            roles,
+            assigner: None,
+            lock_watch: LockWatch::default(),
+            handover: Handover::default(),
+        }
     }
 
     pub fn get_roles(&self) -> &Roles {
@@ -50,6 +60,7 @@ impl RoleTracker {
     /// The ingress nodes keep their writers through a leader change.
     pub fn enter_view(&mut self, view: View, outbox: &mut Outbox) {
         (self.view, self.assigner, self.lock_watch) = (view, None, LockWatch::default());
+        self.handover.enter_view();
         let leader_id = self.config.committee.get_leader(view);
         let roles = Roles { leader_id, collector_id: leader_id, ..Roles::clone(&self.roles) };
         self.set_roles(roles, outbox);
@@ -64,16 +75,20 @@ impl RoleTracker {
         outbox: &mut Outbox,
     ) -> Result<Option<Vote>, VerifyError> {
         let EpochConfig { committee, settings, .. } = &self.config;
-        let Roles { leader_id, collector_id, ingress_ids, slow_ids } = &roles;
+        let Roles { leader_id, collector_id, ingress_ids, relay_ids } = &roles;
         let max_count = settings.ingress_node_count;
         VerifyError::check_limit("the ingress node count", ingress_ids.len(), max_count)?;
-        let max_count = committee.quorums().max_faulty;
-        VerifyError::check_limit("the slow node count", slow_ids.len(), max_count)?;
+        let max_count = committee.quorums().node_count;
+        VerifyError::check_limit("the relay count", relay_ids.len(), max_count)?;
         for node_id in ingress_ids.iter().chain([collector_id]) {
             committee.get_voter(*node_id)?;
         }
         if view != self.view || [sender, *leader_id] != [self.roles.leader_id; 2] {
             return Ok(None);
+        }
+        if let Some(latency) = self.handover.end_period() {
+            let latency_us = latency.as_micros().try_into().unwrap_or(u32::MAX);
+            outbox.send(sender, Message::VoteLatency { latency_us });
         }
         let is_new_collector = *collector_id != self.roles.collector_id;
         if is_new_collector {
@@ -81,6 +96,23 @@ impl RoleTracker {
         }
         self.set_roles(roles, outbox);
         Ok(self.lock_watch.last_echo.filter(|_| is_new_collector))
+    }
+
+    pub fn record_own_vote(&mut self, ready_at: Timestamp, now: Timestamp) {
+        if self.config.settings.vote_routing != VoteRouting::All {
+            self.handover.record_own_latency(now - ready_at);
+        }
+    }
+
+    pub fn record_reported_latency(&mut self, sender: NodeId, latency_us: u32) {
+        if self.assigner.is_some() && self.config.committee.get_voter(sender).is_ok() {
+            self.handover.record_report(sender, Duration::from_micros(latency_us.into()));
+        }
+    }
+
+    /// Whether this node leads, and should end its view because most nodes are faster.
+    pub fn poll_handover(&mut self, now: Timestamp) -> bool {
+        self.handover.poll_decision(now)
     }
 
     pub fn record_echo(&mut self, echo: Vote, now: Timestamp) {
@@ -141,6 +173,7 @@ impl RoleTracker {
         let roles = assigner.poll_roles(&self.roles, &environment.peers, now);
         assigner.record_proposal(block.height, now);
         if let Some(roles) = roles {
+            self.handover.judge_leader(self.config.quorums());
             self.announce_roles(roles, &mut environment.outbox);
         }
     }

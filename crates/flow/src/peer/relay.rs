@@ -1,7 +1,7 @@
 //! Chooses the node that forwards an origin's batch to one group of a large cluster.
 //!
 //! A block waits for its slowest batch, so one overloaded relay delays its whole group. The groups
-//! therefore have equally many fast nodes, which take equal turns.
+//! therefore have equally many fast nodes, which take turns.
 
 use std::collections::BTreeMap;
 
@@ -10,8 +10,8 @@ use nuvale_types::NodeId;
 use super::Roles;
 
 /// An origin uses one more relay per group for each this many bytes of a batch, so that many nodes
-/// share the copies under load, and a block depends on few relays without.
-const BATCH_BYTES_PER_RELAY: usize = 2 << 10;
+/// share the copies under load, and only the fastest have to without.
+const BATCH_BYTES_PER_RELAY: usize = 8 << 10;
 /// A relay that has lost a batch is avoided for this many batches...
 const MIN_SUSPENSION_BATCH_COUNT: u64 = 512;
 /// ...and this many times as long if it loses another one soon after its return.
@@ -26,27 +26,31 @@ pub fn count_groups(node_count: usize) -> usize {
 /// Nodes with the same [`Roles`] form the same groups.
 #[derive(Debug, Default)]
 pub struct RelayGroup {
-    /// The preferred relays, then the slow nodes, then the nodes with a role.
+    /// The preferred relays, fastest first, then the slow nodes, then the nodes with a role.
     pub node_ids: Vec<NodeId>,
     preferred_count: usize,
 }
 
 /// Divides `node_ids` without the leader into groups whose sizes differ by at most one.
 pub fn form_groups(node_ids: &[NodeId], roles: Option<&Roles>) -> Vec<RelayGroup> {
-    let is_follower = |node_id: &&NodeId| roles.is_none_or(|roles| roles.leader_id != **node_id);
-    let get_rank = |id: NodeId| roles.map(|it| (it.has_role(id), it.slow_ids.contains(&id)));
-    let mut ranked: Vec<_> = node_ids
-        .iter()
-        .filter(is_follower)
-        .map(|id| (get_rank(*id).unwrap_or_default(), *id))
-        .collect();
+    let get_rank = |node_id: NodeId| {
+        let Some(roles) = roles else { return (false, false, 0) };
+        let index = roles.relay_ids.iter().position(|relay_id| *relay_id == node_id);
+        (
+            roles.has_role(node_id),
+            index.is_none() && !roles.relay_ids.is_empty(),
+            index.unwrap_or(0),
+        )
+    };
+    let followers = node_ids.iter().filter(|id| roles.is_none_or(|roles| roles.leader_id != **id));
+    let mut ranked: Vec<_> = followers.map(|node_id| (get_rank(*node_id), *node_id)).collect();
     ranked.sort_unstable();
     let group_count = count_groups(node_ids.len());
     let mut groups = Vec::from_iter((0..group_count).map(|_| RelayGroup::default()));
-    for (index, (rank, node_id)) in ranked.into_iter().enumerate() {
+    for (index, ((has_role, is_slow, _), node_id)) in ranked.into_iter().enumerate() {
         let group = &mut groups[index % group_count];
         group.node_ids.push(node_id);
-        group.preferred_count += usize::from(rank == (false, false));
+        group.preferred_count += usize::from(!has_role && !is_slow);
     }
     groups
 }
@@ -81,25 +85,36 @@ impl Suspensions {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct RelayedBatch {
+    pub origin: NodeId,
+    pub is_from_ingress: bool,
+    /// Among the batches of its origin.
+    pub index: u64,
+    pub bytes: usize,
+}
+
 impl RelayGroup {
-    /// Takes turns among the preferred relays. Each that is suspended or not usable is replaced by the
-    /// next node of the group, so that the load of the others stays the same.
+    /// Takes turns among the first preferred relays. Each that is suspended or not usable is replaced by
+    /// the next node of the group, so that the load of the others stays the same.
     pub fn choose_relay(
         &self,
-        origin: NodeId,
-        (batch_index, batch_bytes): (u64, usize),
+        batch: RelayedBatch,
         suspensions: &Suspensions,
         is_usable: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
         let mut usable: Vec<_> = (self.node_ids.iter())
-            .filter(|node_id| **node_id != origin && is_usable(**node_id))
-            .map(|node_id| (suspensions.get_end_index(*node_id, batch_index), *node_id))
+            .filter(|node_id| **node_id != batch.origin && is_usable(**node_id))
+            .map(|node_id| (suspensions.get_end_index(*node_id, batch.index), *node_id))
             .collect();
         let (lowest_end_index, _) = *usable.iter().min()?;
         usable.retain(|(end_index, _)| *end_index == lowest_end_index);
         usable.truncate(self.preferred_count.max(1));
-        let relay_count = (1 + batch_bytes / BATCH_BYTES_PER_RELAY).min(usable.len());
-        let turn_index = usize::from(origin.0) + (batch_index % relay_count as u64) as usize;
-        Some(usable[turn_index % usable.len()].1)
+        let relay_count = (1 + batch.bytes / BATCH_BYTES_PER_RELAY).min(usable.len());
+        let origin_index = usize::from(batch.origin.0);
+        let turn_index = (origin_index + batch.index as usize) % relay_count;
+        // Any number of other nodes can have writers, so they must not all use the same relays.
+        let first_index = if batch.is_from_ingress { 0 } else { origin_index };
+        Some(usable[(first_index + turn_index) % usable.len()].1)
     }
 }

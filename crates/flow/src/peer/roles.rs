@@ -11,19 +11,20 @@ pub struct Roles {
     pub collector_id: NodeId,
     /// The nodes that writers should use. They receive all votes. Empty in a small cluster.
     pub ingress_ids: Vec<NodeId>,
-    /// The nodes that should relay no batches, besides those with a role.
-    pub slow_ids: Vec<NodeId>,
+    /// The nodes that should relay batches, fastest first. If it is empty, all without another role do.
+    pub relay_ids: Vec<NodeId>,
 }
 
 impl Roles {
     pub fn from_leader(leader_id: NodeId) -> Self {
-        Self { leader_id, collector_id: leader_id, ingress_ids: Vec::new(), slow_ids: Vec::new() }
+        Self { leader_id, collector_id: leader_id, ingress_ids: Vec::new(), relay_ids: Vec::new() }
     }
 
     pub fn is_ingress(&self, node_id: NodeId) -> bool {
         self.ingress_ids.contains(&node_id)
     }
 
+    /// Other than that of a relay.
     pub fn has_role(&self, node_id: NodeId) -> bool {
         [self.leader_id, self.collector_id].contains(&node_id) || self.is_ingress(node_id)
     }

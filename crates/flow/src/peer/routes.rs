@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use nuvale_types::{Digest, NodeId};
 
-use super::relay::{RelayGroup, Suspensions, count_groups, form_groups};
+use super::relay::{RelayGroup, RelayedBatch, Suspensions, count_groups, form_groups};
 use super::{Roles, is_large_cluster};
 
 /// For how many of its latest batches an origin remembers the relays.
@@ -35,6 +35,7 @@ struct SentBatch {
 #[derive(Debug, Default)]
 pub struct Routes {
     own_id: NodeId,
+    is_ingress: bool,
     node_ids: Vec<NodeId>,
     /// Unless this node leads.
     leader_id: Option<NodeId>,
@@ -58,6 +59,7 @@ impl Routes {
         if !self.groups.is_empty() {
             let is_peer = |id: &NodeId| *id != self.own_id && self.node_ids.contains(id);
             self.leader_id = Some(roles.leader_id).filter(is_peer);
+            self.is_ingress = roles.is_ingress(self.own_id);
             self.groups = form_groups(&self.node_ids, Some(roles));
         }
     }
@@ -74,11 +76,20 @@ impl Routes {
         if self.groups.is_empty() {
             return self.node_ids.iter().filter(|id| *id != own_id).map(route_directly).collect();
         }
+        let batch = RelayedBatch {
+            origin: *own_id,
+            is_from_ingress: self.is_ingress,
+            index: *batch_count,
+            bytes: batch_bytes,
+        };
         let route_to_group = |group: &RelayGroup| {
-            let batch = (*batch_count, batch_bytes);
-            let node_id = group.choose_relay(*own_id, batch, suspensions, &is_connected)?;
+            let node_id = group.choose_relay(batch, suspensions, &is_connected)?;
             let is_recipient = |id: &NodeId| ![*own_id, node_id].contains(id) && is_connected(*id);
-            let forward_to = group.node_ids.iter().copied().filter(is_recipient).collect();
+            let mut forward_to: Vec<_> =
+                group.node_ids.iter().copied().filter(is_recipient).collect();
+            // The last node is likely to have a role, and then clients wait for it.
+            let shift_count = forward_to.len().min(1);
+            forward_to.rotate_right(shift_count);
             Some(Route { node_id, forward_to })
         };
         let mut routes: Vec<_> = self.groups.iter().filter_map(route_to_group).collect();

@@ -4,7 +4,7 @@ use super::*;
 
 const ORIGIN: NodeId = NodeId(0);
 const SMALL_BATCH_BYTES: usize = 1000;
-const LARGE_BATCH_BYTES: usize = 100_000;
+const LARGE_BATCH_BYTES: usize = 200_000;
 
 fn build_routes(node_count: u16, own_id: NodeId) -> Routes {
     Routes::new(&Vec::from_iter((0..node_count).map(NodeId)), own_id, None)
@@ -12,8 +12,9 @@ fn build_routes(node_count: u16, own_id: NodeId) -> Routes {
 
 /// The nodes with a role and the slow ones would all be in one of four groups by their IDs.
 fn build_roles() -> Roles {
-    let (ingress_ids, slow_ids) = ([0, 4, 8, 12].map(NodeId).into(), [16, 20].map(NodeId).into());
-    Roles { leader_id: NodeId(1), collector_id: NodeId(2), ingress_ids, slow_ids }
+    let ingress_ids = [0, 4, 8, 12].map(NodeId).into();
+    let relay_ids = (3..31).rev().filter(|id| id % 4 != 0).map(NodeId).collect();
+    Roles { leader_id: NodeId(1), collector_id: NodeId(2), ingress_ids, relay_ids }
 }
 
 /// The relays of 50 batches.
@@ -53,12 +54,14 @@ fn only_large_batches_spread_over_several_relays_per_group() {
 }
 
 #[test]
-fn slow_nodes_and_nodes_with_a_role_relay_nothing() {
+fn only_the_listed_relays_get_batches_and_the_fastest_get_the_small_ones() {
     let (mut routes, roles) = (build_routes(31, ORIGIN), build_roles());
     routes.set_roles(&roles);
-    let is_preferred = |id: &NodeId| !roles.has_role(*id) && !roles.slow_ids.contains(id);
-    let expected = (0..31).map(NodeId).filter(is_preferred).collect();
-    assert_eq!(collect_relays(&mut routes, LARGE_BATCH_BYTES), expected);
+    assert_eq!(
+        collect_relays(&mut routes, LARGE_BATCH_BYTES),
+        BTreeSet::from_iter(roles.relay_ids)
+    );
+    assert_eq!(collect_relays(&mut routes, SMALL_BATCH_BYTES), [26, 27, 29, 30].map(NodeId).into());
 }
 
 /// The indexes of the batches that a node of `silent_ids` gets. Node 4 fetches every batch.
