@@ -67,8 +67,16 @@ struct Suspension {
 pub struct Suspensions(BTreeMap<NodeId, Suspension>);
 
 impl Suspensions {
-    /// `relay` has lost the batch with `lost_index`, and the next batch has `next_index`.
-    pub fn record_loss(&mut self, relay: NodeId, lost_index: u64, next_index: u64) {
+    /// `relay` has lost the batch with `lost_index`, and the next batch has `next_index`. More than
+    /// `max_count` failed relays show congestion, which fewer relays would worsen. The suspension that is
+    /// nearest to its end then ends.
+    pub fn record_loss(
+        &mut self,
+        relay: NodeId,
+        lost_index: u64,
+        next_index: u64,
+        max_count: usize,
+    ) {
         let Suspension { end_index, batch_count } = self.0.entry(relay).or_default();
         // The batches that were in flight at the first loss count once.
         if lost_index >= *end_index {
@@ -76,6 +84,12 @@ impl Suspensions {
             *batch_count = (SUSPENSION_FACTOR * *batch_count * u64::from(is_repeated))
                 .clamp(MIN_SUSPENSION_BATCH_COUNT, MAX_SUSPENSION_BATCH_COUNT);
             *end_index = next_index + *batch_count;
+        }
+        let active: Vec<_> = self.0.values_mut().filter(|it| it.end_index > next_index).collect();
+        if active.len() > max_count
+            && let Some(first) = active.into_iter().min_by_key(|it| it.end_index)
+        {
+            *first = Suspension { end_index: next_index, batch_count: 0 };
         }
     }
 

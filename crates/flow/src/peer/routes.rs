@@ -121,7 +121,12 @@ impl Routes {
             forward_to.swap_remove(index);
             if 2 * forward_to.len() < *recipient_count {
                 let lost_index = self.batch_count - 1 - age as u64;
-                self.suspensions.record_loss(*node_id, lost_index, self.batch_count);
+                self.suspensions.record_loss(
+                    *node_id,
+                    lost_index,
+                    self.batch_count,
+                    self.node_ids.len() / 3,
+                );
             }
         }
     }
