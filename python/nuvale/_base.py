@@ -48,7 +48,7 @@ class BaseClient:
 
         Args:
             cluster: The ledger.
-            key_file: The key of a member, an auditor or an operator.
+            key_file: The key of a member, an auditor or an operator: a path, or a `pkcs11:` URI.
             timeout: The limit in seconds for one request or entry, retries included.
             preferred_node: The node to use while it is healthy.
             pinned_node: The node that gets appends and supplies data. Others confirm reads.

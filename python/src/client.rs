@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::TryFutureExt;
 use nuvale_client::{
-    ClientOptions, Envelope, ExportOptions, KeyedWriter, StreamOptions, TimeRange, read_key_file,
+    ClientOptions, Envelope, ExportOptions, KeyedWriter, StreamOptions, TimeRange, Signer,
 };
 use nuvale_types::{MemberId, NodeId, Position, StreamId, StreamKey};
 use pyo3::exceptions::PyValueError;
@@ -20,7 +20,7 @@ use crate::cutoff::Cutoff;
 use crate::envelopes::{
     PageSource, SelectedReceipts, Statement, append_keyed_entries, build_envelope,
 };
-use crate::errors::{convert_error, convert_file_error};
+use crate::errors::{convert_error, convert_signer_error};
 use crate::executor::ProcessLocal;
 use crate::export::ExportReader;
 use crate::operation::Operation;
@@ -38,6 +38,7 @@ pub struct Client {
 impl Client {
     #[new]
     fn new(
+        py: Python,
         cluster: &Cluster,
         key_file: PathBuf,
         timeout: f64,
@@ -51,7 +52,7 @@ impl Client {
             timeout: convert_timeout(timeout)?,
             known_checkpoint: known_checkpoint.map(|checkpoint| checkpoint.0),
         };
-        let key = read_key_file(key_file).map_err(convert_file_error)?;
+        let key = py.detach(|| Signer::load(key_file)).map_err(convert_signer_error)?;
         let client = nuvale_client::Client::new(cluster.inner.get()?.clone(), key, options);
         Ok(Self {
             client: ProcessLocal::new(client)?,

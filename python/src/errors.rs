@@ -1,6 +1,6 @@
 //! Converts the SDK's errors to the exceptions of `nuvale.errors`.
 
-use nuvale_client::{AppendError, Error, FileError, Fork, Rejection, TrustedCheckpoint};
+use nuvale_client::{AppendError, Error, FileError, Fork, Rejection, TrustedCheckpoint, SignerError};
 use pyo3::exceptions::PyOSError;
 use pyo3::import_exception;
 use pyo3::prelude::*;
@@ -17,10 +17,19 @@ import_exception!(nuvale.errors, UnavailableError);
 import_exception!(nuvale.errors, VerificationError);
 
 /// A lack of descriptors or memory is no mistake in the configuration.
-pub fn convert_file_error(error: FileError) -> PyErr {
+pub fn convert_file_error(error: impl std::borrow::Borrow<FileError>) -> PyErr {
+    let error = error.borrow();
     match error.is_resource_exhaustion() {
         true => PyOSError::new_err(error.to_string()),
         false => ConfigurationError::new_err(error.to_string()),
+    }
+}
+
+pub fn convert_signer_error(error: SignerError) -> PyErr {
+    match error {
+        SignerError::File(error) => convert_file_error(&*error),
+        SignerError::InvalidKey(message) => ConfigurationError::new_err(message),
+        error => UnavailableError::new_err(error.to_string()),
     }
 }
 
@@ -30,10 +39,11 @@ pub fn convert_error(error: Error) -> PyErr {
         Error::Timeout { .. }
         | Error::KeyedTimeout(_)
         | Error::NoAgreement
+        | Error::Signer(_)
         | Error::UnconfirmedRepeat(_)
         | Error::UnconfirmedFirstSequence
         | Error::Shutdown => UnavailableError::new_err(message),
-        Error::UnknownKey | Error::NotMember | Error::UnknownNode(_) | Error::UnknownMember(_) => {
+        Error::UnknownKey | Error::ReadOnlyKey | Error::NotMember | Error::UnknownNode(_) | Error::UnknownMember(_) => {
             ConfigurationError::new_err(message)
         }
         Error::FutureCutoff(_) | Error::InvalidEnvelope(_) => {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use nuvale_api::files::generate_key;
 use nuvale_api::no_signal::NoSignalStream;
 use nuvale_api::tls::{
-    FrameBuffer, MAX_READ_BYTES, PemIdentity, TlsSocket, build_client_config, build_server_config,
+    FrameBuffer, MAX_READ_BYTES, DelegationRequest, TlsSocket, build_client_config, build_server_config,
     get_peer_key, get_server_name,
 };
 use nuvale_types::{PublicKey, SigningKey};
@@ -76,7 +76,13 @@ fn handshake_succeeds_only_between_pinned_keys() {
 }
 
 fn certify_ecdsa_key(key: &SigningKey) -> CertifiedKey {
-    let identity = PemIdentity::new(key);
+    certify_expiring_key(key, None)
+}
+
+fn certify_expiring_key(key: &SigningKey, expiry_time: Option<std::time::SystemTime>) -> CertifiedKey {
+    let request = DelegationRequest::new(key.public_key(), expiry_time);
+    let signature = key.sign(request.get_signed_bytes());
+    let identity = request.attach_signature(signature);
     let (chain, private_key) = (identity.format_certificate_chain(), identity.format_private_key());
     let chain = CertificateDer::pem_slice_iter(chain.as_bytes()).map(Result::unwrap).collect();
     let private_key = PrivateKeyDer::from_pem_slice(private_key.as_bytes()).unwrap();

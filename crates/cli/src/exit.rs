@@ -88,6 +88,7 @@ fn get_client_exit_code(error: &ClientError) -> u8 {
             _ => 3,
         },
         ClientError::NoAgreement
+        | ClientError::Signer(_)
         | ClientError::KeyedTimeout(_)
         | ClientError::UnconfirmedRepeat(_)
         | ClientError::UnconfirmedFirstSequence

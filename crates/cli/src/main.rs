@@ -7,6 +7,7 @@ mod checkpoint_file;
 mod commands;
 mod exit;
 mod input_file;
+mod key_option;
 mod logging;
 mod options;
 mod output;

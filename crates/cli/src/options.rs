@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use nuvale_api::epoch_file::read_epochs;
-use nuvale_api::files::{ClusterDirectory, read_key_file};
-use nuvale_types::{EpochChain, NodeId, SigningKey};
+use nuvale_api::files::ClusterDirectory;
+use nuvale_types::{EpochChain, NodeId};
 
 use crate::exit::ClassifyError;
+use crate::key_option::KeyOption;
 
 #[derive(clap::Args)]
 pub struct ClusterDirectoryOption {
@@ -69,25 +70,21 @@ fn parse_timeout(text: &str) -> anyhow::Result<Duration> {
 pub struct ClientOptions {
     #[command(flatten)]
     pub cluster: ClusterOption,
-    /// The key of a member, auditor or operator, such as members/0.key
-    #[arg(long, env = "NUVALE_KEY", value_name = "FILE")]
-    pub key: PathBuf,
+    /// The key of a member, auditor or operator, such as members/0.key or a pkcs11: URI
+    #[arg(long, env = "NUVALE_KEY", value_name = "KEY", hide_env_values = true)]
+    pub key: KeyOption,
     /// Append to and read from this node, and retry it until the timeout; other nodes confirm unproved answers
     #[arg(long, value_name = "I")]
     pub node: Option<NodeId>,
     #[command(flatten)]
     pub timeout: TimeoutOption,
-    /// Where the highest verified checkpoint persists [default: the key's path and .checkpoint]
+    /// Where the highest verified checkpoint persists [default: the key's path and .checkpoint, or for a URI in ~/.local/state/nuvale]
     #[arg(long, env = "NUVALE_CHECKPOINT_FILE", value_name = "FILE")]
     checkpoint_file: Option<PathBuf>,
 }
 
 impl ClientOptions {
-    pub fn load_key(&self) -> anyhow::Result<SigningKey> {
-        read_key_file(&self.key).context("cannot load the key").or_usage_error()
-    }
-
-    pub fn get_checkpoint_path(&self) -> PathBuf {
-        self.checkpoint_file.clone().unwrap_or_else(|| self.key.with_added_extension("checkpoint"))
+    pub fn get_checkpoint_path(&self) -> anyhow::Result<PathBuf> {
+        self.checkpoint_file.clone().map_or_else(|| self.key.get_state_file("checkpoint"), Ok)
     }
 }

@@ -89,9 +89,9 @@ impl Session {
     /// Contacts no node, and accepts a key without a client role.
     pub fn load(options: &ClientOptions) -> anyhow::Result<Self> {
         let mut epochs = options.cluster.load_epochs().or_usage_error()?;
-        let (key, epoch_in_file) = (options.load_key().or_usage_error()?, epochs.current().epoch());
+        let (key, epoch_in_file) = (options.key.load_signer()?, epochs.current().epoch());
         let mut checkpoint_file =
-            CheckpointFile::new(&options.get_checkpoint_path(), epochs.ledger_id())
+            CheckpointFile::new(&options.get_checkpoint_path()?, epochs.ledger_id())
                 .or_usage_error()?;
         let saved = checkpoint_file.load(&mut epochs).or_usage_error()?;
         let (uncertified, saved_epoch) =

@@ -6,14 +6,14 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use nuvale_flow::Router;
-use nuvale_types::{Checkpoint, ClientRole, MemberId, NodeId, PublicKey, SigningKey};
+use nuvale_types::{Checkpoint, ClientRole, MemberId, NodeId, PublicKey};
 use parking_lot::Mutex;
 
 use crate::checkpoints::Checkpoints;
 use crate::clock::read_time;
 use crate::confirmation_state::ConfirmationState;
 use crate::connection::{ConnectionPool, Rpc, SilenceTimer};
-use crate::{Cluster, Error, Fork, NodeError};
+use crate::{Cluster, Error, Fork, NodeError, Signer};
 
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
@@ -49,7 +49,7 @@ pub struct Client(pub(crate) Arc<ClientState>);
 
 pub(crate) struct ClientState {
     pub cluster: Cluster,
-    pub key: SigningKey,
+    pub key: Signer,
     pub public_key: PublicKey,
     pub options: ClientOptions,
     pub connections: ConnectionPool,
@@ -78,7 +78,8 @@ pub(crate) struct Node {
 
 impl Client {
     /// Connects to a node when a request first needs it.
-    pub fn new(cluster: Cluster, key: SigningKey, mut options: ClientOptions) -> Self {
+    pub fn new(cluster: Cluster, key: impl Into<Signer>, mut options: ClientOptions) -> Self {
+        let key = key.into();
         let checkpoint = options.known_checkpoint.unwrap_or_else(Checkpoint::empty);
         // Starts the clock on the caller's thread. In Python, no `fork` can interrupt that.
         read_time();
@@ -101,6 +102,10 @@ impl Client {
         }))
     }
 
+    pub fn signer(&self) -> &Signer {
+        &self.0.key
+    }
+
     pub fn cluster(&self) -> &Cluster {
         &self.0.cluster
     }
@@ -121,6 +126,14 @@ impl Client {
             ClientRole::Member(member_id) => Ok(member_id),
             ClientRole::Auditor(_) | ClientRole::Operator(_) => Err(Error::NotMember),
         }
+    }
+
+    /// Like [`Client::get_member_id`], and fails for a key that only reads.
+    pub(crate) async fn get_appending_member_id(&self) -> Result<MemberId, Error> {
+        let member_id = self.get_member_id().await?;
+        let may_sign = || self.cluster().get_committee().is_signing_key(member_id, &self.0.public_key);
+        self.fetch_epochs_until(may_sign).await?;
+        may_sign().then_some(member_id).ok_or(Error::ReadOnlyKey)
     }
 
     pub(crate) fn is_pinned(&self) -> bool {

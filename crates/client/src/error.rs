@@ -8,7 +8,7 @@ use nuvale_flow::{Failure, Refusal};
 use nuvale_types::{BlockTime, EnvelopeError, Epoch, MemberId, NodeId, Position, VerifyError};
 use tonic::{Code, Status};
 
-use crate::Fork;
+use crate::{Fork, SignerError};
 
 /// Why one attempt on one node failed. Only [`NodeError::Fork`] proves anything about the ledger.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -94,12 +94,17 @@ pub enum Error {
     /// The pinned node, or more than `max_faulty` nodes, refused the request.
     #[error("node {node_id} refused the request: {detail}")]
     Refused { node_id: NodeId, detail: String },
-    #[error("the key is not registered in the ledger's configuration")]
+    #[error("the key is not registered in the ledger's configuration, or it is suspended")]
     UnknownKey,
     #[error("the key is not a member's: only members have streams")]
     NotMember,
     #[error("only a member and the auditors may export that member's entries")]
     ForeignEntries,
+    #[error("the key is one of the member's read_keys, which cannot append")]
+    ReadOnlyKey,
+    /// The request may succeed once the signer works again.
+    #[error(transparent)]
+    Signer(#[from] SignerError),
     #[error("node {0} is not in the ledger's configuration")]
     UnknownNode(NodeId),
     #[error("the ledger has never had a member {0}")]

@@ -1,11 +1,11 @@
 //! The Rust SDK. It trusts the genesis configuration and verifies everything that a node says.
 //!
 //! ```no_run
-//! use nuvale_client::{Client, ClientOptions, Cluster, StreamId, StreamOptions, read_key_file};
+//! use nuvale_client::{Client, ClientOptions, Cluster, Signer, StreamId, StreamOptions};
 //!
 //! # async fn run() -> anyhow::Result<()> {
 //! let cluster = Cluster::open("cluster.toml")?;
-//! let client = Client::new(cluster, read_key_file("members/0.key")?, ClientOptions::default());
+//! let client = Client::new(cluster, Signer::load("members/0.key")?, ClientOptions::default());
 //! let writer = client.open_stream(StreamId(0), StreamOptions::default()).await?;
 //! let committed = writer.append("an instruction".into()).await?;
 //! let page = client.read(committed.position, 1, 0).await?;
@@ -85,6 +85,7 @@ pub use self::writer::{
 pub use bytes::Bytes;
 pub use nuvale_api::files::FileError;
 pub use nuvale_api::files::read_key_file;
+pub use nuvale_signer::{ExternalKey, KeySource, Signer, SignerError, report_readable_secret};
 pub use nuvale_types::{
     self as types, BlockTime, Checkpoint, Cutoff, CutoffProof, Envelope, EnvelopeError, EpochChain,
     MemberId, NodeId, Position, Receipt, StreamId, StreamKey,

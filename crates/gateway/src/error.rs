@@ -126,6 +126,7 @@ impl From<Error> for ApiError {
             | Error::UnsafeChange(_)
             | Error::IncompleteCopy(_)
             | Error::UnknownKey
+            | Error::ReadOnlyKey
             | Error::ForeignEntries
             | Error::NotMember => ErrorCode::PermissionDenied,
             Error::SequencePastHead { .. } => ErrorCode::SequencePastHead,
@@ -139,6 +140,7 @@ impl From<Error> for ApiError {
             | Error::UnconfirmedChange(_)
             | Error::KeyedTimeout(_)
             | Error::NoAgreement
+            | Error::Signer(_)
             | Error::UnconfirmedRepeat(_)
             | Error::UnconfirmedFirstSequence
             | Error::Shutdown => ErrorCode::Unavailable,

@@ -3,6 +3,8 @@
 //! BoringSSL, and so grpcio, neither makes nor verifies an Ed25519 handshake signature. Either side may
 //! therefore present an ECDSA key, in a certificate that its key of the configuration has signed.
 
+use std::time::SystemTime;
+
 use nuvale_types::{PublicKey, SigningKey};
 use rcgen::{
     BasicConstraints, Certificate, CertificateParams, DistinguishedName, DnType, IsCa, KeyPair,
@@ -19,48 +21,26 @@ const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x
 /// RFC 8410, section 4: the DER bytes that precede the key in a `SubjectPublicKeyInfo`.
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
-/// The files, in PEM, with which a stock TLS library connects to the nodes.
-pub struct PemIdentity {
-    key: KeyPair,
-    ecdsa_key: KeyPair,
-}
-
-impl PemIdentity {
-    pub fn new(key: &SigningKey) -> Self {
-        Self { key: convert_key(key), ecdsa_key: generate_ecdsa_key() }
-    }
-
-    pub fn format_private_key(&self) -> String {
-        self.ecdsa_key.serialize_pem()
-    }
-
-    /// The certificate of `key` is not self-signed, because libraries omit such a one from a handshake.
-    pub fn format_certificate_chain(&self) -> String {
-        let [issuer, _root] = certify_with_discarded_root(&self.key);
-        issue_certificate(&self.ecdsa_key, &self.key).pem() + &issuer
-    }
-}
-
 /// The certificates, in PEM, with which a stock TLS library trusts `host_key` and no other key. Some
 /// libraries accept only a chain that ends in a valid self-signature, which needs a private key.
 pub fn format_trusted_certificates(host_key: PublicKey) -> String {
-    certify_with_discarded_root(&HostKey(host_key)).concat()
+    certify_with_discarded_root(&ConfiguredKey(host_key)).map(|it| it.pem()).concat()
 }
 
-/// Returns, in PEM, the certificates of `key` and of a new root whose private key is discarded.
-fn certify_with_discarded_root(key: &impl PublicKeyData) -> [String; 2] {
+/// Returns the certificates of `key` and of a new root whose private key is discarded.
+pub(super) fn certify_with_discarded_root(key: &impl PublicKeyData) -> [Certificate; 2] {
     let root_key = generate_ecdsa_key();
     let (mut subject, mut root) = (describe_issuer(key), describe_issuer(&root_key));
     subject.use_authority_key_identifier_extension = true;
     root.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
     let issuer = rcgen::Issuer::from_params(&root, &root_key);
     [subject.signed_by(key, &issuer), root.self_signed(&root_key)]
-        .map(|certificate| certificate.expect("the parameters are valid").pem())
+        .map(|certificate| certificate.expect("the parameters are valid"))
 }
 
-struct HostKey(PublicKey);
+pub(super) struct ConfiguredKey(pub PublicKey);
 
-impl PublicKeyData for HostKey {
+impl PublicKeyData for ConfiguredKey {
     fn der_bytes(&self) -> &[u8] {
         self.0.as_bytes()
     }
@@ -81,10 +61,19 @@ pub(super) fn generate_ecdsa_key() -> KeyPair {
 
 /// Certifies `subject` for the server name, under the certificate of `issuer`.
 pub(super) fn issue_certificate(subject: &KeyPair, issuer: &KeyPair) -> Certificate {
+    issue_expiring_certificate(subject, issuer, None)
+}
+
+pub(super) fn issue_expiring_certificate(
+    subject: &KeyPair,
+    issuer: &impl rcgen::SigningKey,
+    expiry_time: Option<SystemTime>,
+) -> Certificate {
     let mut parameters =
         CertificateParams::new([SERVER_NAME.to_owned()]).expect("it is a DNS name");
     parameters.distinguished_name = build_name(SERVER_NAME);
     parameters.use_authority_key_identifier_extension = true;
+    parameters.not_after = expiry_time.map_or(parameters.not_after, Into::into);
     let issuer = rcgen::Issuer::new(describe_issuer(issuer), issuer);
     parameters.signed_by(subject, &issuer).expect("the parameters are valid")
 }

@@ -1,10 +1,11 @@
 //! Mutual TLS 1.3 with pinned Ed25519 keys.
 //!
 //! Each side presents a certificate, of which only the public key counts: names,
-//! issuers and validity periods are ignored. The handshake proves possession of the private key.
+//! issuers and validity periods are ignored, except that a [`DelegatedKey`] expires. The handshake proves possession of the private key.
 //! Resumption is off, so that every connection is checked against the current configuration.
 
 mod certificates;
+mod delegation;
 mod frames;
 mod provider;
 #[cfg(feature = "server")]
@@ -17,16 +18,17 @@ use nuvale_types::{PublicKey, Signature, SigningKey};
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::sign::SingleCertAndKey;
 use rustls::{
     CertificateError, ClientConfig, CommonState, DigitallySignedStruct, Error, PeerIncompatible,
     SignatureScheme,
 };
 
-pub use self::certificates::{PemIdentity, format_trusted_certificates};
-use self::certificates::{convert_key, issue_certificate, parse_key};
+pub use self::certificates::format_trusted_certificates;
+use self::certificates::parse_key;
+pub use self::delegation::{ClientCertificate, DelegatedKey, DelegationRequest};
 pub use self::frames::FrameBuffer;
-use self::provider::{HandshakeKey, build_client_provider};
+use self::provider::build_client_provider;
 #[cfg(feature = "server")]
 pub use self::server::build_server_config;
 pub use self::socket::{MAX_READ_BYTES, TlsSocket};
@@ -39,24 +41,30 @@ pub fn build_client_config(
     server_key: PublicKey,
     alpn: &[&[u8]],
 ) -> Arc<ClientConfig> {
-    build_config_for(key, PinnedKey(Some(server_key)), alpn)
+    build_certified_client_config(ClientCertificate::from_key(key), server_key, alpn)
+}
+
+/// Like [`build_client_config`], for a key that may be outside the process.
+pub fn build_certified_client_config(
+    certificate: ClientCertificate,
+    server_key: PublicKey,
+    alpn: &[&[u8]],
+) -> Arc<ClientConfig> {
+    build_config_for(certificate, PinnedKey(Some(server_key)), alpn)
 }
 
 /// Authenticates as `key`, and accepts any server. Use it only to fetch data that verifies by itself.
 pub fn build_unpinned_client_config(key: &SigningKey, alpn: &[&[u8]]) -> Arc<ClientConfig> {
-    build_config_for(key, PinnedKey(None), alpn)
+    build_config_for(ClientCertificate::from_key(key), PinnedKey(None), alpn)
 }
 
-fn build_config_for(key: &SigningKey, server_key: PinnedKey, alpn: &[&[u8]]) -> Arc<ClientConfig> {
-    let key_pair = convert_key(key);
-    let chain = vec![issue_certificate(&key_pair, &key_pair).into()];
-    let identity = CertifiedKey::new(chain, Arc::new(HandshakeKey(key.clone())));
+fn build_config_for(certificate: ClientCertificate, server_key: PinnedKey, alpn: &[&[u8]]) -> Arc<ClientConfig> {
     let mut config = ClientConfig::builder_with_provider(build_client_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider supports TLS 1.3")
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(server_key))
-        .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(identity)));
+        .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(certificate.0)));
     config.alpn_protocols = alpn.iter().map(|protocol| protocol.to_vec()).collect();
     config.resumption = Resumption::disabled();
     Arc::new(config)

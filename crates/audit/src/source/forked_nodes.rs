@@ -1,13 +1,13 @@
 //! Finds the sides of a fork, of which none may have the quorum that an audit of the cluster needs.
 
 use futures::future::join_all;
-use nuvale_client::{Client, ClientOptions, Cluster, Error};
-use nuvale_types::{EpochChain, NodeId, Position, SigningKey};
+use nuvale_client::{Client, ClientOptions, Cluster, Error, Signer};
+use nuvale_types::{EpochChain, NodeId, Position};
 
 /// Two voters whose certificates prove different ledgers. Takes at most twice the timeout of `options`.
 pub async fn find_forked_nodes(
     epochs: &EpochChain,
-    auditor_key: &SigningKey,
+    auditor_key: &Signer,
     options: ClientOptions,
 ) -> Option<[NodeId; 2]> {
     let fetch_checkpoint = async |node_id| {

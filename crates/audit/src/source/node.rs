@@ -8,13 +8,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use nuvale_client::{BlockPage, Client, ClientOptions, Cluster, Error as ClientError};
+use nuvale_client::{BlockPage, Client, ClientOptions, Cluster, Error as ClientError, Signer};
 use nuvale_execution::CommittedState;
 use nuvale_storage::{MAX_READ_BLOCKS, StoredBlock};
-use nuvale_types::{
-    BlockRef, Epoch, EpochChain, Height, NodeId, Position, SigningKey, VerifiedCertificate,
-    VerifiedEvidence,
-};
+use nuvale_types::{BlockRef, Epoch, EpochChain, Height, NodeId, Position, VerifiedCertificate, VerifiedEvidence};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -38,7 +35,7 @@ const TYPICAL_ENTRY_BYTES: u64 = 500;
 pub struct NodeSource {
     /// Each has its own connections, because one thread decrypts all that a connection receives.
     clients: [Client; MAX_PENDING_PAGES],
-    auditor_key: SigningKey,
+    auditor_key: Signer,
     options: ClientOptions,
     /// The audit ends here, however fast the ledger grows.
     target: VerifiedCertificate,
@@ -52,7 +49,7 @@ impl NodeSource {
     /// If a node proves a ledger that contradicts `epochs`, the source is that node with its own epochs.
     pub async fn connect(
         epochs: EpochChain,
-        auditor_key: &SigningKey,
+        auditor_key: &Signer,
         options: ClientOptions,
         min_size: u64,
     ) -> Result<Self, ClientError> {
@@ -83,7 +80,7 @@ impl NodeSource {
 
     async fn fetch_target(
         epochs: EpochChain,
-        auditor_key: &SigningKey,
+        auditor_key: &Signer,
         options: ClientOptions,
         min_size: u64,
     ) -> Result<Self, ClientError> {
@@ -208,7 +205,7 @@ impl NodeSource {
 /// Asks the pinned node, or else the voters until a quorum has no conflict.
 async fn find_conflicting_node(
     epochs: &EpochChain,
-    auditor_key: &SigningKey,
+    auditor_key: &Signer,
     options: &ClientOptions,
 ) -> Option<(NodeId, EpochChain)> {
     epochs.proofs().first()?;
@@ -233,7 +230,7 @@ async fn find_conflicting_node(
 
 fn build_clients(
     cluster: &Cluster,
-    key: &SigningKey,
+    key: &Signer,
     options: &ClientOptions,
 ) -> [Client; MAX_PENDING_PAGES] {
     array::from_fn(|_| Client::new(cluster.clone(), key.clone(), options.clone()))

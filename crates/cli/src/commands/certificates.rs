@@ -1,11 +1,11 @@
 //! `nuvale certificates`.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use nuvale_api::files::{create_directories, replace_file_with_mode};
-use nuvale_api::tls::{PemIdentity, format_trusted_certificates};
+use nuvale_api::tls::format_trusted_certificates;
 
 use crate::exit::ClassifyError;
 use crate::options::ClientOptions;
@@ -14,6 +14,10 @@ use crate::session::Session;
 
 /// The command also works without a node.
 const EPOCH_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A file that never expired would undo what an HSM protects.
+const EXTERNAL_KEY_LIFETIME: Duration = Duration::from_hours(24);
+const MAX_LIFETIME: Duration = Duration::from_hours(3650 * 24);
 
 /// Write the TLS files with which a stock gRPC client connects to the nodes
 #[derive(clap::Args)]
@@ -27,12 +31,24 @@ pub struct Arguments {
     /// The directory for the files. Existing ones are replaced
     #[arg(long = "output-dir", value_name = "D")]
     output_directory: PathBuf,
+    /// How long client.key.pem opens connections, such as 12h [default: 24h for a pkcs11: key, else no limit]
+    #[arg(long, value_name = "DURATION", value_parser = parse_lifetime)]
+    valid_for: Option<Duration>,
     #[command(flatten)]
     client: ClientOptions,
 }
 
-pub async fn run(Arguments { output_directory, client }: &Arguments) -> anyhow::Result<()> {
-    let identity = PemIdentity::new(&client.load_key()?);
+fn parse_lifetime(text: &str) -> anyhow::Result<Duration> {
+    let lifetime = humantime::parse_duration(&text.to_lowercase())?;
+    anyhow::ensure!(!lifetime.is_zero() && lifetime <= MAX_LIFETIME, "expected 1s to 3650d");
+    Ok(lifetime)
+}
+
+pub async fn run(Arguments { output_directory, valid_for, client }: &Arguments) -> anyhow::Result<()> {
+    let signer = client.key.load_signer()?;
+    let lifetime = valid_for.or(signer.find_local_key().is_none().then_some(EXTERNAL_KEY_LIFETIME));
+    let identity = signer.delegate_key(lifetime.map(|lifetime| SystemTime::now() + lifetime)).await;
+    let identity = identity.map_err(nuvale_client::Error::from)?;
     let client = Session::load(client).or_usage_error()?.client;
     if !matches!(tokio::time::timeout(EPOCH_TIMEOUT, client.refresh_epochs()).await, Ok(Ok(()))) {
         tracing::warn!(

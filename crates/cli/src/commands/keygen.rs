@@ -19,6 +19,7 @@ use nuvale_types::{
 
 use super::node::NodeLocation;
 use crate::exit::ClassifyError;
+use crate::key_option::KeyOption;
 use crate::output::{print_bytes, print_progress};
 use crate::public_part::PublicPart;
 
@@ -69,9 +70,9 @@ struct ClientArguments {
     /// The party's ID
     #[arg(long, value_name = "N")]
     id: u32,
-    /// The key file to create
-    #[arg(long, value_name = "FILE")]
-    key: PathBuf,
+    /// The key file to create, or the pkcs11: URI of a key pair, which is generated unless the token has it
+    #[arg(long, value_name = "KEY")]
+    key: KeyOption,
 }
 
 #[derive(clap::Args)]
@@ -106,7 +107,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 impl ClientArguments {
     fn create_identity<Id>(&self, to_id: fn(u32) -> Id) -> anyhow::Result<ClientIdentity<Id>> {
-        Ok(ClientIdentity { id: to_id(self.id), key: create_key(&self.key)? })
+        Ok(ClientIdentity { id: to_id(self.id), key: self.key.create_key()? })
     }
 }
 

@@ -154,6 +154,9 @@ fn load_options(
 ) -> anyhow::Result<NodeOptions> {
     let (directory, node_id) = (location.get_directory(), location.node_id);
     let known_epochs = read_epochs(directory.get_cluster_file())?;
+    for path in [directory.get_host_key_file(node_id), directory.get_enclave_key_file(node_id)] {
+        nuvale_client::report_readable_secret(&path);
+    }
     let host_key = read_key_file(directory.get_host_key_file(node_id))
         .with_context(|| format!("cannot load the host key of node {node_id}"))?;
     let settings_file = directory.get_settings_file(node_id);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use nuvale_api::epoch_file::read_epochs;
-use nuvale_api::files::{read_key_file, replace_file};
+use nuvale_api::files::replace_file;
 use nuvale_client::{Client, ClientOptions, Cluster, WipeCheck};
 use nuvale_node::get_restore_marker_file;
 use nuvale_storage::{LockedDirectory, find_ledger_id, read_archive_id};
@@ -16,6 +16,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::node::NodeLocation;
 use crate::exit::ClassifyError;
+use crate::key_option::KeyOption;
 use crate::options::TimeoutOption;
 use crate::output::print_progress;
 
@@ -33,8 +34,8 @@ pub struct Arguments {
     #[command(flatten)]
     location: NodeLocation,
     /// An operator's key, for a node that was removed or has lost its keys [default: the node's host key]
-    #[arg(long, value_name = "FILE")]
-    key: Option<PathBuf>,
+    #[arg(long, value_name = "KEY")]
+    key: Option<KeyOption>,
     #[command(flatten)]
     timeout: TimeoutOption,
 }
@@ -63,8 +64,7 @@ fn create_client(arguments: &Arguments) -> anyhow::Result<Client> {
     let epochs =
         read_epochs(directory.get_cluster_file()).context("cannot load the cluster file")?;
     let host_key_file = directory.get_host_key_file(arguments.location.node_id);
-    let key_file = arguments.key.as_ref().unwrap_or(&host_key_file);
-    let key = read_key_file(key_file).context("cannot load the key")?;
+    let key = arguments.key.clone().unwrap_or_else(|| host_key_file.into_os_string().into()).load_signer()?;
     let options = ClientOptions { timeout: arguments.timeout.duration, ..Default::default() };
     Ok(Client::new(Cluster::from_epochs(epochs), key, options))
 }

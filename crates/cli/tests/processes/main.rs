@@ -20,6 +20,7 @@ mod faults;
 mod health;
 mod identity;
 mod init;
+mod keys;
 mod known_issues;
 mod log_gaps;
 mod read;

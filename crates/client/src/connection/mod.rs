@@ -17,9 +17,10 @@ use nuvale_api::no_signal::NoSignalStream;
 use nuvale_api::proto::ledger_client::LedgerClient;
 use nuvale_api::resolver::{connect_to_any, resolve_address};
 use nuvale_api::{MAX_MESSAGE_BYTES, tls};
-use nuvale_types::{Committee, NodeId, NodeIdentity, SigningKey};
+use nuvale_types::{Committee, NodeId, NodeIdentity, PublicKey};
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -28,7 +29,7 @@ use tonic::transport::{Channel, Endpoint};
 use self::read_channel::ReadChannel;
 use self::receive_meter::ReceiveMeter;
 pub(crate) use self::receive_meter::SilenceTimer;
-use crate::NodeError;
+use crate::{NodeError, Signer};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Keeps firewalls from dropping the connection of an idle writer.
@@ -95,7 +96,7 @@ impl ConnectionPool {
         &self,
         node_id: NodeId,
         committee: &Committee,
-        key: &SigningKey,
+        key: &Signer,
     ) -> Result<Option<(Connection, OwnedSemaphorePermit, Rpc)>, NodeError> {
         if let Ok(permit) = self.framed_call_permits.clone().try_acquire_owned()
             && let Some(node) = committee.find_node(node_id)
@@ -122,7 +123,7 @@ impl ConnectionPool {
     }
 
     /// Replaces the connection if an epoch has changed the node's address or key.
-    pub fn get_connection(&self, node: &NodeIdentity, key: &SigningKey) -> (Rpc, SilenceTimer) {
+    pub fn get_connection(&self, node: &NodeIdentity, key: &Signer) -> (Rpc, SilenceTimer) {
         let mut connections = self.connections.lock();
         match connections.get(&node.id) {
             Some((identity, rpc, timer)) if identity == node => (rpc.clone(), timer.clone()),
@@ -142,7 +143,7 @@ impl ConnectionPool {
     pub fn get_read_channel(
         &self,
         node: &NodeIdentity,
-        key: &SigningKey,
+        key: &Signer,
         kept_count: usize,
     ) -> (Arc<ReadChannel>, SilenceTimer) {
         let (mut channels, now) = (self.read_channels.lock(), Instant::now());
@@ -245,32 +246,27 @@ fn close_idle_channel(channels: &mut HashMap<NodeId, PooledChannel>, now: Instan
 /// Resolves to `None` if the node lacks `protocol`.
 fn connect_framed(
     node: &NodeIdentity,
-    key: &SigningKey,
+    key: &Signer,
     protocol: &'static [u8],
 ) -> impl Future<Output = Result<Option<Connection>, NodeError>> + use<> {
-    let config = tls::build_client_config(key, node.host_key, &[protocol, GRPC_PROTOCOL]);
-    let address = node.client_address.clone();
+    let (node, key) = (node.clone(), key.clone());
     async move {
-        let connection = connect_tls(&address, config.into()).await;
-        let connection = connection.map_err(|error| describe_connect_error(&address, &error))?;
+        let connection = connect_tls(&node.client_address, node.host_key, &key, &[protocol, GRPC_PROTOCOL]).await?;
         Ok((connection.get_ref().1.alpn_protocol() == Some(protocol)).then_some(connection))
     }
 }
 
 fn build_connection(
     node: &NodeIdentity,
-    key: &SigningKey,
+    key: &Signer,
     meter: ReceiveMeter,
     timer: SilenceTimer,
 ) -> Rpc {
-    let config = tls::build_client_config(key, node.host_key, &[GRPC_PROTOCOL]);
-    let address: Arc<str> = node.client_address.as_str().into();
+    let (node, key) = (Arc::new(node.clone()), key.clone());
     let connector = tower::service_fn(move |_| {
-        let (address, config, meter) = (address.clone(), config.clone(), meter.clone());
-        let timer = timer.clone();
+        let (node, key, meter, timer) = (node.clone(), key.clone(), meter.clone(), timer.clone());
         async move {
-            let stream = connect_tls(&address, config.into()).await;
-            let stream = stream.map_err(|error| describe_connect_error(&address, &error));
+            let stream = connect_tls(&node.client_address, node.host_key, &key, &[GRPC_PROTOCOL]).await;
             stream.map(|stream| TokioIo::new(meter.wrap_stream(stream, timer)))
         }
     });
@@ -287,8 +283,22 @@ fn build_connection(
         .max_encoding_message_size(MAX_MESSAGE_BYTES)
 }
 
-async fn connect_tls(address: &str, connector: TlsConnector) -> io::Result<Connection> {
-    let stream = connect_to_any(&resolve_address(address).await?).await?;
+async fn connect_tls(
+    address: &str,
+    host_key: PublicKey,
+    key: &Signer,
+    alpn: &[&[u8]],
+) -> Result<Connection, NodeError> {
+    let certificate = key.get_certificate().await.map_err(|error| NodeError::Connection(error.to_string()))?;
+    let connector = TlsConnector::from(tls::build_certified_client_config(certificate, host_key, alpn));
+    let connect = async {
+        let stream = connect_to_any(&resolve_address(address).await?).await?;
+        run_handshake(stream, &connector).await
+    };
+    connect.await.map_err(|error| describe_connect_error(address, &error))
+}
+
+async fn run_handshake(stream: TcpStream, connector: &TlsConnector) -> io::Result<Connection> {
     stream.set_nodelay(true)?;
     enable_keepalive(&stream)?;
     let stream = BufReader::with_capacity(SOCKET_BUFFER_BYTES, NoSignalStream(stream));
@@ -326,7 +336,7 @@ mod tests {
         nodes
             .iter_mut()
             .for_each(|node| node.client_address = listener.local_addr().unwrap().to_string());
-        let (pool, key) = (ConnectionPool::default(), derive_member_key(MemberId(0)));
+        let (pool, key) = (ConnectionPool::default(), derive_member_key(MemberId(0)).into());
         let get_channel = |index: usize| pool.get_read_channel(&nodes[index], &key, 3);
         let _busy = get_channel(0);
         for index in [1, 2, 3, 3] {

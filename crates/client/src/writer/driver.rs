@@ -13,11 +13,12 @@ use tokio::runtime::Handle;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::timeout;
 
+use super::background::Operation;
 use super::calls::{CallEvent, Calls};
 use super::duplicates::DuplicateCall;
 use super::event_loop::{Task, TaskHandle, TaskState};
 use super::inbox::{Inbox, Recipient};
-use super::sealer::Signer;
+use super::sealer::StreamSealer;
 use super::{Completion, StreamOptions};
 use crate::client::Node;
 use crate::clock::{convert_to_instant, read_time};
@@ -39,7 +40,11 @@ pub(super) struct Driver {
     options: StreamOptions,
     inbox: Arc<Inbox>,
     writer: Writer<Recipient, Arc<StreamProof>>,
-    signer: Signer,
+    sealer: StreamSealer,
+    /// Runs from a refusal until the next commit.
+    refusal_check: Option<Operation<Option<Error>>>,
+    /// The confirmed cause for which no entry can commit any more.
+    permanent_error: Option<Error>,
     calls: Calls,
     duplicate_call: Option<DuplicateCall>,
     refresh_time: Timestamp,
@@ -85,7 +90,14 @@ impl Task for Driver {
                 }
             }
         }
-        if self.calls.has_cancelled_operation() {
+        if self.sealer.poll_signature() {
+            self.writer.handle_signature();
+        }
+        if let Some(Some(error)) = Operation::take_result(&mut self.refusal_check) {
+            self.permanent_error = Some(error);
+            self.writer.handle_permanent_error();
+        }
+        if self.calls.has_cancelled_operation() || self.sealer.has_cancelled_operation() {
             self.fail_all_entries();
             return TaskState::Finished;
         }
@@ -134,7 +146,9 @@ impl Driver {
         };
         Self {
             writer: Writer::new(client.0.router.clone(), stream, head, writer_options, read_time()),
-            signer: Signer::new(&client, stream),
+            sealer: StreamSealer::new(&client, stream, task.clone()),
+            refusal_check: None,
+            permanent_error: None,
             page_limit: PageByteLimit::new(&client),
             // Only a writer with fixed numbers returns the entries of an earlier process.
             certificate_choice: match options.first_sequence.is_some() {
@@ -187,7 +201,7 @@ impl Driver {
         self.writer.set_entry_limit(max_entry_bytes, self.inbox.get_committed_length());
         self.writer.advance(now);
         self.deliver_outcomes();
-        while let Some(action) = self.writer.poll_action(now, &mut self.signer) {
+        while let Some(action) = self.writer.poll_action(now, &mut self.sealer) {
             self.perform_action(action);
         }
     }
@@ -259,6 +273,7 @@ impl Driver {
                 {
                     self.last_failure = Some((node_id, NodeError::from_refusal(refusal)));
                     if refusal.reason.is_permanent() {
+                        self.check_refusal();
                         self.refresh_epochs();
                     }
                 }
@@ -274,6 +289,7 @@ impl Driver {
     fn handle_failure(&mut self, call_id: CallId, node_id: NodeId, error: NodeError) {
         self.client.inspect_failure(node_id, &error);
         match &error {
+            NodeError::Refused(_) => self.check_refusal(),
             NodeError::Fork(_) => self.writer.handle_permanent_error(),
             // A proof also fails if the node is on another branch of a fork, which a read detects.
             NodeError::Invalid(_) => self.spawn_request(node_id, |node| async {
@@ -286,6 +302,15 @@ impl Driver {
         }
         self.writer.handle_failure(call_id, error.to_failure(), read_time());
         self.last_failure = Some((node_id, error));
+    }
+
+    /// One node's refusal proves nothing, so this asks a quorum while the writer tries other nodes.
+    fn check_refusal(&mut self) {
+        if self.refusal_check.is_none() && self.permanent_error.is_none() {
+            let (client, stream) = (self.client.clone(), self.stream);
+            let check = async move { client.find_permanent_append_error(stream).await };
+            self.refusal_check = Some(Operation::start(&self.task, check));
+        }
     }
 
     /// Looks for an epoch with other limits, for the sake of later entries.
@@ -322,6 +347,8 @@ impl Driver {
             let build_cause = || match (self.client.check_fork(), self.last_failure.clone()) {
                 (Err(fork), _) => Error::Fork(fork),
                 _ if self.inbox.has_task_failed() => Error::Shutdown,
+                _ if let Some(error) = &self.permanent_error => error.clone(),
+                _ if let Some(error) = self.sealer.find_failure() => error.into(),
                 (_, Some((node_id, cause))) => self.client.build_timeout_error(node_id, cause),
                 (_, None) => self.client.build_timeout_error(current_node, NodeError::Timeout),
             };
@@ -339,7 +366,7 @@ impl Driver {
                 .deliver_outcome(Err(AppendError::Unknown(get_cause())), &mut self.completions);
         }
         if committed_bytes > 0 {
-            self.last_failure = None;
+            (self.last_failure, self.refusal_check) = (None, None);
             self.inbox.record_commit(committed_bytes);
         }
         // Also removes them if the callback panics, so that it receives none twice.

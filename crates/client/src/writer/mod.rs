@@ -85,7 +85,7 @@ impl Client {
         if !self.is_pinned() || options.first_sequence.is_some() {
             return self.open_stream_on_pinned_node(stream_id, options).await;
         }
-        let stream = StreamKey { member_id: self.get_member_id().await?, stream_id };
+        let stream = StreamKey { member_id: self.get_appending_member_id().await?, stream_id };
         let head = self.find_head(stream, None).await?;
         match self.confirm_head_briefly(stream).await {
             Ok(confirmed_head) => self.start_writer(stream, confirmed_head, true, options).await,
@@ -101,7 +101,7 @@ impl Client {
         stream_id: StreamId,
         options: StreamOptions,
     ) -> Result<StreamWriter, Error> {
-        let stream = StreamKey { member_id: self.get_member_id().await?, stream_id };
+        let stream = StreamKey { member_id: self.get_appending_member_id().await?, stream_id };
         let head = self.find_head(stream, options.first_sequence).await?;
         let is_head_confirmed = !self.is_pinned() || options.first_sequence.is_some();
         self.start_writer(stream, head, is_head_confirmed, options).await
@@ -134,6 +134,23 @@ impl Client {
         ));
         let first_sequence = is_head_confirmed.then_some(head.next_sequence);
         Ok(StreamWriter { stream, first_sequence, inbox })
+    }
+
+    /// Why no entry of `stream` can commit, if enough nodes confirm that. An entry that was sent before may still commit.
+    async fn find_permanent_append_error(&self, stream: StreamKey) -> Option<Error> {
+        let find_error = async {
+            self.refresh_epochs().await?;
+            self.get_appending_member_id().await?;
+            self.check_stream_limit(stream).await
+        };
+        match Box::pin(find_error).await {
+            Err(error @ (Error::UnknownKey | Error::ReadOnlyKey | Error::TooManyStreams { .. })) => Some(error),
+            Err(Error::Refused { .. }) => {
+                let refusal = Box::pin(self.wait_for_key_refusal());
+                tokio::time::timeout(self.0.options.timeout, refusal).await.ok()
+            }
+            _ => None,
+        }
     }
 
     /// Checked before anything is sent, because a node's later refusal would prove nothing.

@@ -21,7 +21,7 @@ async fn run_audit(mock: &MockCluster, pinned_node: Option<NodeId>) -> Report {
     let (epochs, key) =
         (EpochChain::clone(&mock.cluster.get_epochs()), derive_auditor_key(AuditorId(0)));
     let options = ClientOptions { pinned_node, ..Default::default() };
-    let source = NodeSource::connect(epochs, &key, options, 0).await.unwrap();
+    let source = NodeSource::connect(epochs, &key.clone().into(), options, 0).await.unwrap();
     let genesis = Committee::clone(&mock.cluster.get_committee());
     let audit = Audit::new(genesis, vec![Source::Node(source.into())]);
     tokio::task::spawn_blocking(|| audit.run(|_| {}).unwrap()).await.unwrap()

@@ -38,6 +38,12 @@ use crate::{CallId, Failure, Random, Refusal, RefusalReason, Router, Timestamp};
 
 /// Salts, hashes and signs the submissions of one stream.
 pub trait Sealer {
+    /// How many of the first `payloads` can be sealed at once. A sealer whose key is outside the process starts
+    /// a signature and returns 0, and its owner calls [`Writer::handle_signature`] once that has ended.
+    fn prepare_submission(&mut self, _previous: StreamHead, payloads: &[&Bytes]) -> usize {
+        payloads.len()
+    }
+
     /// `payloads` are within the limits of a submission. No two results may have the same salt.
     fn seal_submission(&mut self, previous: StreamHead, payloads: &[&Bytes]) -> Submission;
 }
@@ -250,6 +256,11 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     pub fn set_entry_limit(&mut self, max_entry_bytes: usize, committed_length: u64) {
         self.machine.max_entry_bytes = max_entry_bytes;
         self.machine.committed_length = committed_length;
+    }
+
+    /// See [`Sealer::prepare_submission`].
+    pub fn handle_signature(&mut self) {
+        self.machine.is_awaiting_signature = false;
     }
 
     /// Ends every entry, present and future.

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures::future::{join_all, try_join_all};
 use nuvale_api::epoch_file::get_epoch_file;
-use nuvale_api::files::{read_key_file, replace_file};
+use nuvale_api::files::replace_file;
 use nuvale_audit::{
     Audit, AuditCheckpoint, AuditError, CopySummary, DirectorySource, NodeSource, Report, Source,
     find_forked_nodes,
@@ -26,6 +26,7 @@ use nuvale_types::{Committee, Epoch, EpochChain, NodeId, VerifiedEvidence};
 use self::summary::{ProgressDisplay, print_summary};
 
 use crate::exit::{ClassifyError, UnavailableError, UsageError};
+use crate::key_option::KeyOption;
 use crate::options::{ClusterOption, TimeoutOption};
 use crate::output::print_progress;
 
@@ -49,9 +50,9 @@ pub struct Arguments {
     #[arg(long = "archive", value_name = "URL")]
     archive_urls: Vec<String>,
     /// The auditor's key, to read from running nodes
-    #[arg(long, env = "NUVALE_KEY", value_name = "FILE")]
+    #[arg(long, env = "NUVALE_KEY", value_name = "KEY", hide_env_values = true)]
     #[arg(required_unless_present_any = ["data_directories", "archive_urls"])]
-    key: Option<PathBuf>,
+    key: Option<KeyOption>,
     /// Audit this node's copy; repeat it to compare several
     #[arg(long = "node", value_name = "I", requires = "key")]
     nodes: Vec<NodeId>,
@@ -184,8 +185,7 @@ impl Arguments {
         pinned_node: Option<NodeId>,
         min_size: u64,
     ) -> anyhow::Result<Vec<NodeSource>> {
-        let path = self.key.as_ref().context("--key is missing").or_usage_error()?;
-        let key = read_key_file(path).context("cannot load the key").or_usage_error()?;
+        let key = self.key.as_ref().context("--key is missing").or_usage_error()?.load_signer()?;
         let options =
             ClientOptions { pinned_node, timeout: self.timeout.duration, ..Default::default() };
         let epochs = self.cluster.load_epochs()?;

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use nuvale_api::epoch_file::{extend_epoch_file, get_epoch_file};
-use nuvale_api::files::{create_file, read_key_file};
+use nuvale_api::files::create_file;
 use nuvale_client::Client;
 use nuvale_types::{ConfigurationChange, ConfigurationRecord, EpochChain};
 
@@ -22,6 +22,7 @@ pub use self::diff::describe_quorums;
 pub use self::edits::Edits;
 pub use self::proposal::{Action, Proposal};
 use crate::exit::ClassifyError;
+use crate::key_option::KeyOption;
 use crate::options::{ClientOptions, ClusterOption};
 use crate::output::{print_bytes, print_line, print_progress};
 use crate::runtime::block_on;
@@ -63,8 +64,8 @@ enum Command {
     /// Add an operator's signature to a proposal, offline
     Sign {
         /// The operator's key
-        #[arg(long, env = "NUVALE_KEY", value_name = "FILE")]
-        key: PathBuf,
+        #[arg(long, env = "NUVALE_KEY", value_name = "KEY", hide_env_values = true)]
+        key: KeyOption,
         #[command(flatten)]
         proposal: ProposalOptions,
     },
@@ -170,23 +171,24 @@ async fn propose_change(
     print_line(proposal)
 }
 
-fn sign_proposal(options: &ProposalOptions, key_file: &Path) -> anyhow::Result<()> {
+fn sign_proposal(options: &ProposalOptions, key: &KeyOption) -> anyhow::Result<()> {
     let (mut proposal, epochs) = options.load()?;
     let (epoch, newest_epoch) = (proposal.committee().epoch(), epochs.current().epoch());
     ensure!(epoch == newest_epoch, "the proposal ends epoch {epoch}, which has already ended");
-    proposal.sign(&read_key_file(key_file).context("cannot load the key").or_usage_error()?)?;
+    let signer = key.load_signer()?;
+    block_on(proposal.sign(&signer))?;
     if let Action::Recovery(_) = proposal.action() {
-        record_signed_plan(&proposal, key_file)?;
+        record_signed_plan(&proposal, key)?;
     }
     proposal.save(&options.path)?;
     print_line(proposal)
 }
 
 /// C5: nothing orders recovery plans, so an operator signs at most one for each epoch.
-fn record_signed_plan(proposal: &Proposal, key_file: &Path) -> anyhow::Result<()> {
+fn record_signed_plan(proposal: &Proposal, key: &KeyOption) -> anyhow::Result<()> {
     let (epoch, digest) =
         (proposal.committee().epoch(), proposal.action().compute_digest().to_string());
-    let path = key_file.with_added_extension(format!("recovery-{epoch}"));
+    let path = key.get_state_file(&format!("recovery-{epoch}"))?;
     match create_file(&path, 0o644, digest.as_bytes()) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => ensure!(
             fs::read_to_string(&path)? == digest,
@@ -222,7 +224,7 @@ async fn submit_change(
         change: *change,
         signatures: proposal.get_quorum_signatures()?.to_vec(),
     };
-    let (key, next) = (options.load_key().or_usage_error()?.public_key(), &record.change);
+    let (key, next) = (options.key.load_signer()?.public_key(), &record.change);
     // The saved epochs may show already that this change has retired the key.
     let client = match proposal.committee().find_role(&key) {
         Some(_) => Session::load(options).or_usage_error()?.client,

@@ -5,13 +5,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
+use nuvale_client::{Signer};
 use nuvale_api::files::{create_file, read_json_file, replace_file_with_mode};
 use nuvale_execution::{FullBlock, SignedLoss};
-use nuvale_types::{
-    ClientRole, Committee, ConfigurationChange, ConfigurationError, Digest, Domain, Epoch,
-    EpochChain, EpochProof, OperatorSignature, PlannedSnapshot, RecoveryPlan, SigningKey,
-    VerifyError,
-};
+use nuvale_types::{ClientRole, Committee, ConfigurationChange, ConfigurationError, Digest, Domain, Epoch, EpochChain, EpochProof, OperatorSignature, PlannedSnapshot, RecoveryPlan, VerifyError};
 use serde::{Deserialize, Serialize};
 
 use super::carried_blocks::CarriedBlocks;
@@ -260,25 +257,26 @@ impl Proposal {
         })
     }
 
-    pub fn sign(&mut self, key: &SigningKey) -> anyhow::Result<()> {
+    pub async fn sign(&mut self, key: &Signer) -> anyhow::Result<()> {
         let Some(ClientRole::Operator(operator_id)) = self.committee().find_role(&key.public_key())
         else {
             bail!("the key is not that of an operator of epoch {}", self.committee().epoch());
         };
         self.check_identities()?;
-        let signature = key.sign(&self.action().encode_signed_bytes());
+        let sign = async |message| key.sign_message(message).await.map_err(nuvale_client::Error::from);
+        let signature = sign(self.action().encode_signed_bytes()).await?;
         add_signatures(&mut self.file.signatures, &[OperatorSignature { operator_id, signature }]);
         if let (Action::Recovery(plan), Some(snapshot)) =
             (&self.file.action, &mut self.file.snapshot)
         {
-            let signature = key.sign(&snapshot.encode_signed_bytes(&plan.header));
+            let signature = sign(snapshot.encode_signed_bytes(&plan.header)).await?;
             add_signatures(
                 &mut snapshot.signatures,
                 &[OperatorSignature { operator_id, signature }],
             );
         }
         if let Some(loss) = &mut self.file.loss {
-            let signature = key.sign(&loss.declaration.encode_signed_bytes());
+            let signature = sign(loss.declaration.encode_signed_bytes()).await?;
             add_signatures(&mut loss.signatures, &[OperatorSignature { operator_id, signature }]);
         }
         Ok(())

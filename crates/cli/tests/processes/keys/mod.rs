@@ -1,0 +1,5 @@
+//! Signers, rotations and stolen keys.
+
+mod hsm;
+mod rotation;
+mod signers;

@@ -1,0 +1,74 @@
+//! Where a key is kept, as `--key` names it.
+
+use std::ffi::OsString;
+use std::fmt;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use nuvale_api::files::{generate_key, read_key_file, write_key_file};
+use nuvale_types::PublicKey;
+
+use crate::pkcs11::{Pkcs11Key, create_token_key};
+use crate::{Pkcs11Uri, Signer, SignerError};
+
+/// Its `Debug` form has no PIN.
+#[derive(Clone)]
+pub enum KeySource {
+    File(PathBuf),
+    Pkcs11(Pkcs11Uri),
+}
+
+impl KeySource {
+    /// Anything but a `pkcs11:` URI is a path.
+    pub fn parse(text: impl Into<OsString>) -> Result<Self, SignerError> {
+        let text = text.into();
+        match text.to_str().and_then(|text| text.split_once(':')) {
+            Some((scheme, attributes)) if scheme.trim().eq_ignore_ascii_case("pkcs11") => {
+                Pkcs11Uri::parse(attributes.trim()).map(Self::Pkcs11)
+            }
+            _ => Ok(Self::File(text.into())),
+        }
+    }
+
+    /// Blocks on the disk or the HSM. Logs a warning for a secret file that other users can read.
+    pub fn load_signer(&self) -> Result<Signer, SignerError> {
+        match self {
+            Self::File(path) => {
+                let key = read_key_file(path).map_err(|error| SignerError::File(error.into()))?;
+                report_readable_secret(path);
+                Ok(key.into())
+            }
+            Self::Pkcs11(uri) => Pkcs11Key::open(uri).map(Signer::from_external_key),
+        }
+    }
+
+    /// Never replaces a key. A token's existing key is used, and a new one cannot be extracted.
+    pub fn create_key(&self) -> Result<PublicKey, SignerError> {
+        match self {
+            Self::File(path) => {
+                let key = generate_key();
+                write_key_file(path, &key).map_err(|error| SignerError::File(error.into()))?;
+                Ok(key.public_key())
+            }
+            Self::Pkcs11(uri) => create_token_key(uri),
+        }
+    }
+}
+
+/// Logs a warning if the group or all users can read the file at `path`.
+pub fn report_readable_secret(path: &Path) {
+    let metadata = path.metadata().ok().filter(|metadata| metadata.is_file());
+    let mode = metadata.map_or(0, |metadata| metadata.permissions().mode() & 0o777);
+    if mode & 0o044 != 0 {
+        tracing::warn!("other users can read the secret {path:?}, whose mode is {mode:o}; run `chmod 600` on it");
+    }
+}
+
+impl fmt::Debug for KeySource {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::File(path) => path.fmt(formatter),
+            Self::Pkcs11(uri) => uri.to_string().fmt(formatter),
+        }
+    }
+}

@@ -1,0 +1,74 @@
+"""The SDK, the gateway and `nuvale certificates` with a key in SoftHSM."""
+
+import json
+import socket
+import ssl
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+import nuvale
+from gateway_support import Gateway
+from support import BINARY, TIMEOUT_S, LocalCluster, run_command
+
+APPEND_PROGRAM = """
+import sys, nuvale
+client = nuvale.Client(nuvale.Cluster(sys.argv[1]), sys.argv[2], timeout=60)
+print(client.open_stream().append(b"from Python").to_json())
+"""
+
+
+@pytest.fixture
+def uri(cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> str:
+    """The second key of member 0."""
+    (tmp_path / "tokens").mkdir()
+    (tmp_path / "softhsm.conf").write_text(f"directories.tokendir = {tmp_path}/tokens")
+    monkeypatch.setenv("SOFTHSM2_CONF", str(tmp_path / "softhsm.conf"))
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    pins = ["--so-pin", "12345678", "--pin", "4711"]
+    run_command("softhsm2-util", "--init-token", "--free", "--label", "bank", *pins)
+    module_path = "/usr/lib/softhsm/libsofthsm2.so"
+    uri = f"pkcs11:token=bank;object=member?module-path={module_path}&pin-value=4711"
+    part = tmp_path / "part.toml"
+    part.write_text(run_command(BINARY, "keygen", "member", "--id", 0, "--key", uri))
+    cluster.change_configuration("--add-key", part)
+    return uri
+
+
+def test_the_sdk_and_the_gateway_append(cluster: LocalCluster, uri: str) -> None:
+    # A process keeps the first settings of SoftHSM that it has loaded.
+    line = run_command(sys.executable, "-c", APPEND_PROGRAM, cluster.cluster_file, uri)
+    assert nuvale.Cluster(cluster.cluster_file).verify_receipt(line).payload == b"from Python"
+
+    gateway = Gateway(cluster, key_file=uri).start_process()
+    assert gateway.put_entry(0, 1, b"from the gateway").status == 200
+    assert gateway.read_payloads(0) == [b"from Python", b"from the gateway"]
+    assert gateway.send_request("GET", "/readyz", prefix="").status == 200
+    assert "4711" not in json.dumps([record.get("message") for record in cluster.read_log(gateway.name)])
+
+
+def test_a_wrong_uri_is_a_configuration_error(shared_cluster: LocalCluster) -> None:
+    with pytest.raises(nuvale.ConfigurationError, match="module-path"):
+        nuvale.Client(nuvale.Cluster(shared_cluster.cluster_file), "pkcs11:object=member")
+
+
+@pytest.mark.parametrize(("options", "is_accepted"), [([], True), (["--valid-for", "1s"], False)])
+def test_exported_tls_files_expire(
+    cluster: LocalCluster, uri: str, tmp_path: Path, options: list[str], is_accepted: bool
+) -> None:
+    identity = ["--cluster", cluster.cluster_file, "--key", uri]
+    run_command(BINARY, "certificates", "--output-dir", tmp_path, *identity, *options)
+    time.sleep(2)
+    context = ssl.create_default_context(cafile=tmp_path / "node-0.pem")
+    context.load_cert_chain(tmp_path / "client.pem", tmp_path / "client.key.pem")
+    context.set_alpn_protocols(["h2"])
+    cluster.wait_for_metric(0, ("nuvale_epoch",), 1)
+    connection = socket.create_connection(("127.0.0.1", cluster.base_port + 1), TIMEOUT_S)
+    with context.wrap_socket(connection, server_hostname="nuvale") as stream:
+        if is_accepted:
+            assert stream.recv(1)
+        else:
+            with pytest.raises(ssl.SSLError, match="EXPIRED"):
+                stream.recv(1)
