@@ -451,3 +451,26 @@ tests:
           - exp_labels: { severity: warning, job: nuvale }
             exp_annotations:
               summary: New entries get block times in the future, so exports of today lack them.
+
+  - name: a key is refused once, and the security log loses a record
+    interval: 30s
+    input_series:
+      - series: 'nuvale_security_refusals_total{job="nuvale", instance="a", kind="call"}'
+        values: 0x3 1x20
+      - series: 'nuvale_security_log_dropped_records_total{job="nuvale", instance="a"}'
+        values: 0x3 1x20
+    alert_rule_test:
+      - { eval_time: 1m, alertname: NuvaleKeyRefused }
+      - eval_time: 3m
+        alertname: NuvaleKeyRefused
+        exp_alerts:
+          - exp_labels: { severity: warning, job: nuvale, instance: a, kind: call }
+            exp_annotations:
+              summary: "a has refused a key's call: see its security log."
+      - { eval_time: 10m, alertname: NuvaleKeyRefused }
+      - eval_time: 3m
+        alertname: NuvaleSecurityLogIncomplete
+        exp_alerts:
+          - exp_labels: { severity: warning, job: nuvale, instance: a }
+            exp_annotations:
+              summary: a cannot write its security log.

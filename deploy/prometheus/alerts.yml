@@ -214,6 +214,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps refusing clients that exceed their share."
 
+      - alert: NuvaleKeyRefused
+        expr: increase(nuvale_security_refusals_total[5m]) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has refused a key's {{ $labels.kind }}: see its security log."
+
+      - alert: NuvaleSecurityLogIncomplete
+        expr: increase(nuvale_security_log_dropped_records_total[5m]) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its security log."
+
       - alert: NuvaleEnclaveKeyExposed
         expr: nuvale_enclave_key_exposed == 1
         labels:

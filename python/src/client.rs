@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::TryFutureExt;
 use nuvale_client::{
-    ClientOptions, Envelope, ExportOptions, KeyedWriter, StreamOptions, TimeRange, Signer,
+    ClientOptions, Envelope, ExportOptions, KeyedWriter, Signer, StreamOptions, TimeRange,
 };
 use nuvale_types::{MemberId, NodeId, Position, StreamId, StreamKey};
 use pyo3::exceptions::PyValueError;

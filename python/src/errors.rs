@@ -1,6 +1,8 @@
 //! Converts the SDK's errors to the exceptions of `nuvale.errors`.
 
-use nuvale_client::{AppendError, Error, FileError, Fork, Rejection, TrustedCheckpoint, SignerError};
+use nuvale_client::{
+    AppendError, Error, FileError, Fork, Rejection, SignerError, TrustedCheckpoint,
+};
 use pyo3::exceptions::PyOSError;
 use pyo3::import_exception;
 use pyo3::prelude::*;
@@ -43,9 +45,11 @@ pub fn convert_error(error: Error) -> PyErr {
         | Error::UnconfirmedRepeat(_)
         | Error::UnconfirmedFirstSequence
         | Error::Shutdown => UnavailableError::new_err(message),
-        Error::UnknownKey | Error::ReadOnlyKey | Error::NotMember | Error::UnknownNode(_) | Error::UnknownMember(_) => {
-            ConfigurationError::new_err(message)
-        }
+        Error::UnknownKey
+        | Error::ReadOnlyKey
+        | Error::NotMember
+        | Error::UnknownNode(_)
+        | Error::UnknownMember(_) => ConfigurationError::new_err(message),
         Error::FutureCutoff(_) | Error::InvalidEnvelope(_) => {
             pyo3::exceptions::PyValueError::new_err(message)
         }

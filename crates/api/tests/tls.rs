@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use nuvale_api::files::generate_key;
 use nuvale_api::no_signal::NoSignalStream;
 use nuvale_api::tls::{
-    FrameBuffer, MAX_READ_BYTES, DelegationRequest, TlsSocket, build_client_config, build_server_config,
-    get_peer_key, get_server_name,
+    DelegationRequest, FrameBuffer, MAX_READ_BYTES, TlsSocket, build_client_config,
+    build_server_config, get_peer_key, get_server_name,
 };
 use nuvale_types::{PublicKey, SigningKey};
 use rustls::crypto::aws_lc_rs::default_provider;
@@ -79,7 +79,10 @@ fn certify_ecdsa_key(key: &SigningKey) -> CertifiedKey {
     certify_expiring_key(key, None)
 }
 
-fn certify_expiring_key(key: &SigningKey, expiry_time: Option<std::time::SystemTime>) -> CertifiedKey {
+fn certify_expiring_key(
+    key: &SigningKey,
+    expiry_time: Option<std::time::SystemTime>,
+) -> CertifiedKey {
     let request = DelegationRequest::new(key.public_key(), expiry_time);
     let signature = key.sign(request.get_signed_bytes());
     let identity = request.attach_signature(signature);

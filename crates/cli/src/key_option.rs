@@ -50,17 +50,25 @@ impl KeyOption {
             return Ok(path.with_added_extension(extension));
         }
         let public_key = self.load_signer()?.public_key();
-        let state_home = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+        let state_home =
+            std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
         let state_home = state_home.or_else(|| Some(std::env::home_dir()?.join(".local/state")));
-        let directory = state_home.context("a pkcs11: key needs XDG_STATE_HOME or HOME").or_usage_error()?.join("nuvale");
-        create_directories(&directory).with_context(|| format!("cannot create {directory:?}; set XDG_STATE_HOME")).or_usage_error()?;
+        let directory = state_home
+            .context("a pkcs11: key needs XDG_STATE_HOME or HOME")
+            .or_usage_error()?
+            .join("nuvale");
+        create_directories(&directory)
+            .with_context(|| format!("cannot create {directory:?}; set XDG_STATE_HOME"))
+            .or_usage_error()?;
         Ok(directory.join(format!("{public_key}.{extension}")))
     }
 }
 
 fn classify_error(error: SignerError) -> anyhow::Error {
     match error {
-        SignerError::File(ref cause) if cause.is_resource_exhaustion() => UnavailableError(error.into()).into(),
+        SignerError::File(ref cause) if cause.is_resource_exhaustion() => {
+            UnavailableError(error.into()).into()
+        }
         SignerError::File(_) | SignerError::InvalidKey(_) => UsageError(error.into()).into(),
         _ => UnavailableError(error.into()).into(),
     }

@@ -131,7 +131,8 @@ impl Client {
     /// Like [`Client::get_member_id`], and fails for a key that only reads.
     pub(crate) async fn get_appending_member_id(&self) -> Result<MemberId, Error> {
         let member_id = self.get_member_id().await?;
-        let may_sign = || self.cluster().get_committee().is_signing_key(member_id, &self.0.public_key);
+        let may_sign =
+            || self.cluster().get_committee().is_signing_key(member_id, &self.0.public_key);
         self.fetch_epochs_until(may_sign).await?;
         may_sign().then_some(member_id).ok_or(Error::ReadOnlyKey)
     }

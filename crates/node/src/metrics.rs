@@ -1,5 +1,6 @@
 //! The Prometheus metrics that the node updates as it runs. `monitor` computes the others.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::counter::Counter;
@@ -7,6 +8,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Registry, Unit};
+
+use crate::security::SecurityRecorder;
 
 /// A step in the life of an append.
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +57,7 @@ pub struct Metrics {
     pub client_connections: Gauge,
     pub client_memory_bytes: Gauge,
     pub budget_refusals: Counter,
+    pub security: Arc<SecurityRecorder>,
 }
 
 impl Metrics {
@@ -70,6 +74,7 @@ impl Metrics {
         );
         let commits = Family::<Labels, Counter>::default();
         registry.register("commits", "Commits by the path of their certificate", commits.clone());
+        let security = Arc::new(SecurityRecorder::new(&mut registry));
         let mut register_gauge = |name, help| {
             let gauge = Gauge::default();
             registry.register(name, help, gauge.clone());
@@ -139,6 +144,7 @@ impl Metrics {
                 "budget_refusals",
                 "Connections and calls refused because their key was over its share of memory or descriptors",
             ),
+            security,
             enclave_connected,
             enclave_key_exposed,
             client_connections,

@@ -22,6 +22,8 @@ pub struct NodeSettings {
     pub worker_threads: Option<NonZeroUsize>,
     /// How much faster than the ledger grows this node catches up.
     pub catch_up_bytes_per_second: Option<NonZeroU64>,
+    /// The most that the files of the security log take together.
+    pub security_log_bytes: Option<NonZeroU64>,
     #[serde(default)]
     pub storage: StorageSettings,
     /// Bounds the local disk use. It is off because only the operator can name a store. Turn it on

@@ -108,7 +108,10 @@ impl Signer {
     }
 
     /// Creates a TLS key that authenticates as this key until `expiry_time`.
-    pub async fn delegate_key(&self, expiry_time: Option<SystemTime>) -> Result<DelegatedKey, SignerError> {
+    pub async fn delegate_key(
+        &self,
+        expiry_time: Option<SystemTime>,
+    ) -> Result<DelegatedKey, SignerError> {
         let request = DelegationRequest::new(self.public_key(), expiry_time);
         let signature = self.sign_message(request.get_signed_bytes().to_vec()).await?;
         Ok(request.attach_signature(signature))
@@ -129,7 +132,8 @@ impl Signer {
         if let Some((certificate, _)) = cached.as_ref().filter(is_current) {
             return Ok(certificate.clone());
         }
-        let certificate = self.delegate_key(Some(now + CERTIFICATE_LIFETIME)).await?.into_certificate();
+        let certificate =
+            self.delegate_key(Some(now + CERTIFICATE_LIFETIME)).await?.into_certificate();
         Ok(cached.insert((certificate, now)).0.clone())
     }
 }

@@ -72,13 +72,17 @@ impl Token {
                     ("serial", token.serial_number()),
                     ("slot-id", &slot.id().to_string()),
                 ];
-                let is_match = |(name, value): (_, &str)| self.uri.find_attribute(name).is_none_or(|it| it == value.as_bytes());
+                let is_match = |(name, value): (_, &str)| {
+                    self.uri.find_attribute(name).is_none_or(|it| it == value.as_bytes())
+                };
                 fields.into_iter().all(is_match)
             })
         });
         match slots[..] {
             [slot] => Ok(slot),
-            _ => Err(self.build_key_error(format_args!("{} tokens match, expected 1", slots.len()))),
+            _ => {
+                Err(self.build_key_error(format_args!("{} tokens match, expected 1", slots.len())))
+            }
         }
     }
 
@@ -93,7 +97,10 @@ impl Token {
             use RvError::{PinExpired, PinIncorrect, PinInvalid, PinLenRange, PinLocked};
             match session.login(UserType::User, Some(pin)) {
                 Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => return Ok(session),
-                Err(Error::Pkcs11(PinExpired | PinIncorrect | PinInvalid | PinLenRange | PinLocked, _)) => *is_pin_refused = true,
+                Err(Error::Pkcs11(
+                    PinExpired | PinIncorrect | PinInvalid | PinLenRange | PinLocked,
+                    _,
+                )) => *is_pin_refused = true,
                 Err(error) => return Err(convert_error(&self.uri, &error)),
             }
         }
@@ -107,7 +114,11 @@ impl Token {
         label.into_iter().chain(id).collect()
     }
 
-    fn find_objects(&self, session: &Session, class: ObjectClass) -> Result<Vec<ObjectHandle>, SignerError> {
+    fn find_objects(
+        &self,
+        session: &Session,
+        class: ObjectClass,
+    ) -> Result<Vec<ObjectHandle>, SignerError> {
         let template = [self.list_selectors(), vec![Attribute::Class(class)]].concat();
         self.check_result(session.find_objects(&template))
     }
@@ -118,20 +129,28 @@ impl Token {
             ref handles => {
                 let kind = if class == ObjectClass::PRIVATE_KEY { "private" } else { "public" };
                 let hint = if self.pin.is_none() { "; the URI has no pin-source" } else { "" };
-                Err(self.build_key_error(format_args!("{} {kind} keys match, expected 1{hint}", handles.len())))
+                Err(self.build_key_error(format_args!(
+                    "{} {kind} keys match, expected 1{hint}",
+                    handles.len()
+                )))
             }
         }
     }
 
     fn read_public_key(&self, session: &Session) -> Result<PublicKey, SignerError> {
         let handle = self.find_key(session, ObjectClass::PUBLIC_KEY)?;
-        let attributes = session.get_attributes(handle, &[AttributeType::KeyType, AttributeType::EcPoint]);
+        let attributes =
+            session.get_attributes(handle, &[AttributeType::KeyType, AttributeType::EcPoint]);
         let key = match &self.check_result(attributes)?[..] {
             // Tokens differ in whether the point is in a DER octet string.
-            [Attribute::KeyType(KeyType::EC_EDWARDS), Attribute::EcPoint(point)] => match &point[..] {
-                [0x04, 32, bytes @ ..] if bytes.len() == 32 => PublicKey::from_bytes(bytes).ok(),
-                bytes => PublicKey::from_bytes(bytes).ok(),
-            },
+            [Attribute::KeyType(KeyType::EC_EDWARDS), Attribute::EcPoint(point)] => {
+                match &point[..] {
+                    [0x04, 32, bytes @ ..] if bytes.len() == 32 => {
+                        PublicKey::from_bytes(bytes).ok()
+                    }
+                    bytes => PublicKey::from_bytes(bytes).ok(),
+                }
+            }
             _ => None,
         };
         key.ok_or_else(|| self.build_key_error("the key is not an Ed25519 key"))
@@ -173,10 +192,21 @@ pub(crate) fn create_token_key(uri: &Pkcs11Uri) -> Result<PublicKey, SignerError
             && token.find_objects(&session, ObjectClass::PRIVATE_KEY)?.is_empty()
         {
             use Attribute::{EcParams, Extractable, Private, Sensitive, Sign, Token, Verify};
-            let public = vec![Token(true), Private(false), Verify(true), EcParams(ED25519_PARAMETERS.into())];
-            let private = vec![Token(true), Private(true), Sign(true), Sensitive(true), Extractable(false)];
-            let [public, private] = [public, private].map(|it| [it, token.list_selectors()].concat());
-            token.check_result(session.generate_key_pair(&Mechanism::EccEdwardsKeyPairGen, &public, &private))?;
+            let public = vec![
+                Token(true),
+                Private(false),
+                Verify(true),
+                EcParams(ED25519_PARAMETERS.into()),
+            ];
+            let private =
+                vec![Token(true), Private(true), Sign(true), Sensitive(true), Extractable(false)];
+            let [public, private] =
+                [public, private].map(|it| [it, token.list_selectors()].concat());
+            token.check_result(session.generate_key_pair(
+                &Mechanism::EccEdwardsKeyPairGen,
+                &public,
+                &private,
+            ))?;
         }
         token.find_key(&session, ObjectClass::PRIVATE_KEY)?;
         token.read_public_key(&session)
@@ -210,7 +240,9 @@ impl SessionPool {
             Some(Ok(signature)) => Ok(signature),
             _ => self.token.open_signing_session().and_then(sign_with),
         };
-        if !self.has_failed.swap(result.is_err(), Ordering::Relaxed) && let Err(error) = &result {
+        if !self.has_failed.swap(result.is_err(), Ordering::Relaxed)
+            && let Err(error) = &result
+        {
             tracing::warn!(%error, "cannot sign");
         }
         result
@@ -254,7 +286,9 @@ impl ExternalKey for Pkcs11Key {
                 sender.send(sessions.sign_message(&message)).ok();
                 drop(permit);
             })?;
-            receiver.await.unwrap_or_else(|_| Err(SignerError::Failed("its thread panicked".into())))
+            receiver
+                .await
+                .unwrap_or_else(|_| Err(SignerError::Failed("its thread panicked".into())))
         })
     }
 }

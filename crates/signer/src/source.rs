@@ -60,7 +60,9 @@ pub fn report_readable_secret(path: &Path) {
     let metadata = path.metadata().ok().filter(|metadata| metadata.is_file());
     let mode = metadata.map_or(0, |metadata| metadata.permissions().mode() & 0o777);
     if mode & 0o044 != 0 {
-        tracing::warn!("other users can read the secret {path:?}, whose mode is {mode:o}; run `chmod 600` on it");
+        tracing::warn!(
+            "other users can read the secret {path:?}, whose mode is {mode:o}; run `chmod 600` on it"
+        );
     }
 }
 

@@ -33,7 +33,9 @@ impl Pkcs11Uri {
             [(path, ';', "before", &PATH_ATTRIBUTES[..]), (query, '&', "after", &QUERY_ATTRIBUTES)]
         {
             for attribute in part.split(separator).filter(|attribute| !attribute.is_empty()) {
-                let (name, value) = attribute.split_once('=').ok_or_else(|| build_error("an attribute lacks `=`"))?;
+                let (name, value) = attribute
+                    .split_once('=')
+                    .ok_or_else(|| build_error("an attribute lacks `=`"))?;
                 let name = names.iter().find(|known| known.eq_ignore_ascii_case(name)).ok_or_else(|| {
                     build_error(format_args!(
                         "{name:?} is not an attribute {position} the `?`, expected {} with {separator:?} between them",
@@ -92,7 +94,9 @@ mod tests {
 
     #[test]
     fn values_are_decoded_and_the_pin_is_never_shown() {
-        let uri = Pkcs11Uri::parse("token=My%20Bank;ID=%01%ff?module-path=/lib/a.so&pin-value=s3cret").unwrap();
+        let uri =
+            Pkcs11Uri::parse("token=My%20Bank;ID=%01%ff?module-path=/lib/a.so&pin-value=s3cret")
+                .unwrap();
         assert_eq!(uri.find_attribute("token"), Some(&b"My Bank"[..]));
         assert_eq!(uri.find_attribute("id"), Some(&[1, 255][..]));
         assert_eq!(uri.read_pin().unwrap().as_deref(), Some("s3cret"));

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 import nuvale
+
 from gateway_support import Gateway
 from support import BINARY, TIMEOUT_S, LocalCluster, run_command
 
@@ -46,7 +47,9 @@ def test_the_sdk_and_the_gateway_append(cluster: LocalCluster, uri: str) -> None
     assert gateway.put_entry(0, 1, b"from the gateway").status == 200
     assert gateway.read_payloads(0) == [b"from Python", b"from the gateway"]
     assert gateway.send_request("GET", "/readyz", prefix="").status == 200
-    assert "4711" not in json.dumps([record.get("message") for record in cluster.read_log(gateway.name)])
+    assert "4711" not in json.dumps(
+        [record.get("message") for record in cluster.read_log(gateway.name)]
+    )
 
 
 def test_a_wrong_uri_is_a_configuration_error(shared_cluster: LocalCluster) -> None:

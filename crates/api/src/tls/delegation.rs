@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use pem::Pem;
 use nuvale_types::{PublicKey, Signature, SigningKey};
+use pem::Pem;
 use rcgen::{KeyPair, PublicKeyData};
 use rustls::pki_types::CertificateDer;
 use rustls::sign::{self, CertifiedKey};
@@ -42,7 +42,8 @@ impl DelegationRequest {
     /// Nodes refuse a handshake after `expiry_time`.
     pub fn new(issuer: PublicKey, expiry_time: Option<SystemTime>) -> Self {
         let key = generate_ecdsa_key();
-        let recorder = RecordingIssuer { key: ConfiguredKey(issuer), signed_bytes: RefCell::default() };
+        let recorder =
+            RecordingIssuer { key: ConfiguredKey(issuer), signed_bytes: RefCell::default() };
         let certificate = issue_expiring_certificate(&key, &recorder, expiry_time).der().to_vec();
         Self { key, issuer, signed_bytes: recorder.signed_bytes.into_inner(), certificate }
     }
@@ -52,10 +53,14 @@ impl DelegationRequest {
     }
 
     pub fn attach_signature(mut self, signature: Signature) -> DelegatedKey {
-        *self.certificate.last_chunk_mut().expect("a certificate ends with its signature") = signature.0;
+        *self.certificate.last_chunk_mut().expect("a certificate ends with its signature") =
+            signature.0;
         // It is not self-signed, because libraries omit such a one from a handshake.
         let [issuer, _root] = certify_with_discarded_root(&ConfiguredKey(self.issuer));
-        DelegatedKey { key: Arc::new(self.key), chain: vec![self.certificate.into(), issuer.into()] }
+        DelegatedKey {
+            key: Arc::new(self.key),
+            chain: vec![self.certificate.into(), issuer.into()],
+        }
     }
 }
 
@@ -96,7 +101,9 @@ impl DelegatedKey {
 
     pub fn format_certificate_chain(&self) -> String {
         let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
-        let format = |der: &CertificateDer| pem::encode_config(&Pem::new("CERTIFICATE", der.to_vec()), config);
+        let format = |der: &CertificateDer| {
+            pem::encode_config(&Pem::new("CERTIFICATE", der.to_vec()), config)
+        };
         self.chain.iter().map(format).collect()
     }
 
@@ -117,7 +124,8 @@ impl sign::SigningKey for DelegatedKey {
 
 impl sign::Signer for DelegatedKey {
     fn sign(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
-        rcgen::SigningKey::sign(&*self.key, message).map_err(|error| Error::General(error.to_string()))
+        rcgen::SigningKey::sign(&*self.key, message)
+            .map_err(|error| Error::General(error.to_string()))
     }
 
     fn scheme(&self) -> SignatureScheme {

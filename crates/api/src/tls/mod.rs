@@ -58,7 +58,11 @@ pub fn build_unpinned_client_config(key: &SigningKey, alpn: &[&[u8]]) -> Arc<Cli
     build_config_for(ClientCertificate::from_key(key), PinnedKey(None), alpn)
 }
 
-fn build_config_for(certificate: ClientCertificate, server_key: PinnedKey, alpn: &[&[u8]]) -> Arc<ClientConfig> {
+fn build_config_for(
+    certificate: ClientCertificate,
+    server_key: PinnedKey,
+    alpn: &[&[u8]],
+) -> Arc<ClientConfig> {
     let mut config = ClientConfig::builder_with_provider(build_client_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider supports TLS 1.3")

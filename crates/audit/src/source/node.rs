@@ -11,7 +11,9 @@ use futures::stream::FuturesUnordered;
 use nuvale_client::{BlockPage, Client, ClientOptions, Cluster, Error as ClientError, Signer};
 use nuvale_execution::CommittedState;
 use nuvale_storage::{MAX_READ_BLOCKS, StoredBlock};
-use nuvale_types::{BlockRef, Epoch, EpochChain, Height, NodeId, Position, VerifiedCertificate, VerifiedEvidence};
+use nuvale_types::{
+    BlockRef, Epoch, EpochChain, Height, NodeId, Position, VerifiedCertificate, VerifiedEvidence,
+};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;

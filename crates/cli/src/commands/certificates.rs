@@ -44,7 +44,9 @@ fn parse_lifetime(text: &str) -> anyhow::Result<Duration> {
     Ok(lifetime)
 }
 
-pub async fn run(Arguments { output_directory, valid_for, client }: &Arguments) -> anyhow::Result<()> {
+pub async fn run(
+    Arguments { output_directory, valid_for, client }: &Arguments,
+) -> anyhow::Result<()> {
     let signer = client.key.load_signer()?;
     let lifetime = valid_for.or(signer.find_local_key().is_none().then_some(EXTERNAL_KEY_LIFETIME));
     let identity = signer.delegate_key(lifetime.map(|lifetime| SystemTime::now() + lifetime)).await;

@@ -4,6 +4,7 @@ mod append;
 mod archive;
 mod audit;
 mod bench;
+mod block;
 mod certificates;
 mod check;
 mod configuration;
@@ -65,6 +66,7 @@ pub enum Command {
     Keygen(keygen::Arguments),
     Genesis(genesis::Arguments),
     Configuration(configuration::Arguments),
+    Block(block::Arguments),
     Recovery(recovery::Arguments),
     Archive(archive::Arguments),
     Wipe(wipe::Arguments),
@@ -102,6 +104,7 @@ impl Command {
             Self::Keygen(arguments) => keygen::run(arguments),
             Self::Genesis(arguments) => genesis::run(&arguments),
             Self::Configuration(arguments) => configuration::run(arguments),
+            Self::Block(arguments) => block::run(&arguments),
             Self::Recovery(arguments) => recovery::run(arguments),
             Self::Archive(arguments) => archive::run(arguments),
             Self::Wipe(arguments) => block_on(wipe::run(arguments)),

@@ -64,7 +64,11 @@ fn create_client(arguments: &Arguments) -> anyhow::Result<Client> {
     let epochs =
         read_epochs(directory.get_cluster_file()).context("cannot load the cluster file")?;
     let host_key_file = directory.get_host_key_file(arguments.location.node_id);
-    let key = arguments.key.clone().unwrap_or_else(|| host_key_file.into_os_string().into()).load_signer()?;
+    let key = arguments
+        .key
+        .clone()
+        .unwrap_or_else(|| host_key_file.into_os_string().into())
+        .load_signer()?;
     let options = ClientOptions { timeout: arguments.timeout.duration, ..Default::default() };
     Ok(Client::new(Cluster::from_epochs(epochs), key, options))
 }

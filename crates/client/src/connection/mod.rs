@@ -251,7 +251,9 @@ fn connect_framed(
 ) -> impl Future<Output = Result<Option<Connection>, NodeError>> + use<> {
     let (node, key) = (node.clone(), key.clone());
     async move {
-        let connection = connect_tls(&node.client_address, node.host_key, &key, &[protocol, GRPC_PROTOCOL]).await?;
+        let connection =
+            connect_tls(&node.client_address, node.host_key, &key, &[protocol, GRPC_PROTOCOL])
+                .await?;
         Ok((connection.get_ref().1.alpn_protocol() == Some(protocol)).then_some(connection))
     }
 }
@@ -266,7 +268,8 @@ fn build_connection(
     let connector = tower::service_fn(move |_| {
         let (node, key, meter, timer) = (node.clone(), key.clone(), meter.clone(), timer.clone());
         async move {
-            let stream = connect_tls(&node.client_address, node.host_key, &key, &[GRPC_PROTOCOL]).await;
+            let stream =
+                connect_tls(&node.client_address, node.host_key, &key, &[GRPC_PROTOCOL]).await;
             stream.map(|stream| TokioIo::new(meter.wrap_stream(stream, timer)))
         }
     });
@@ -289,8 +292,10 @@ async fn connect_tls(
     key: &Signer,
     alpn: &[&[u8]],
 ) -> Result<Connection, NodeError> {
-    let certificate = key.get_certificate().await.map_err(|error| NodeError::Connection(error.to_string()))?;
-    let connector = TlsConnector::from(tls::build_certified_client_config(certificate, host_key, alpn));
+    let certificate =
+        key.get_certificate().await.map_err(|error| NodeError::Connection(error.to_string()))?;
+    let connector =
+        TlsConnector::from(tls::build_certified_client_config(certificate, host_key, alpn));
     let connect = async {
         let stream = connect_to_any(&resolve_address(address).await?).await?;
         run_handshake(stream, &connector).await

@@ -144,7 +144,9 @@ impl Client {
             self.check_stream_limit(stream).await
         };
         match Box::pin(find_error).await {
-            Err(error @ (Error::UnknownKey | Error::ReadOnlyKey | Error::TooManyStreams { .. })) => Some(error),
+            Err(
+                error @ (Error::UnknownKey | Error::ReadOnlyKey | Error::TooManyStreams { .. }),
+            ) => Some(error),
             Err(Error::Refused { .. }) => {
                 let refusal = Box::pin(self.wait_for_key_refusal());
                 tokio::time::timeout(self.0.options.timeout, refusal).await.ok()

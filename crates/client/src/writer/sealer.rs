@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nuvale_flow::Sealer;
-use nuvale_types::{LedgerId, Salt, StreamHead, StreamKey, Submission, SubmissionHeader, UnsignedSubmission};
+use nuvale_types::{
+    LedgerId, Salt, StreamHead, StreamKey, Submission, SubmissionHeader, UnsignedSubmission,
+};
 
 use super::background::Operation;
 use super::event_loop::TaskHandle;
@@ -67,7 +69,11 @@ impl StreamSealer {
         self.failure.clone().or(timeout)
     }
 
-    fn build_submission(&mut self, previous: StreamHead, payloads: &[&Bytes]) -> UnsignedSubmission {
+    fn build_submission(
+        &mut self,
+        previous: StreamHead,
+        payloads: &[&Bytes],
+    ) -> UnsignedSubmission {
         let salt = self.salt_seed.derive_entry_salt(self.submission_count);
         self.submission_count += 1;
         let header = SubmissionHeader { stream: self.stream, previous, salt };

@@ -8,7 +8,8 @@ use nuvale_execution::check_batch_vote_rules;
 use nuvale_health::VERSION;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{
-    ClientRole, ControlRecord, Evidence, FormatVersion, NodeId, VerifiedBatch, VerifyError,
+    ClientRole, ConfigurationRecord, ControlRecord, Evidence, FormatVersion, NodeId, VerifiedBatch,
+    VerifyError,
 };
 use tonic::Status;
 
@@ -19,6 +20,7 @@ use crate::events::{Event, EventSender};
 use crate::health::SharedHealth;
 use crate::peer::Peers;
 use crate::progress::SharedEvidence;
+use crate::security;
 
 /// Keeps a response with the largest configurations within the message limit.
 const MAX_EPOCH_PROOFS_PER_RESPONSE: usize = 16;
@@ -129,6 +131,8 @@ impl Admin {
         let evidence: Evidence = decode(&request.evidence).map_err(convert_invalid)?;
         let epochs = call.served.ledger.get_epochs();
         let committee = epochs.get_committee(evidence.epoch).map_err(convert_invalid)?;
+        let detail = format!("node {} in epoch {}", evidence.node_id, evidence.epoch);
+        call.record_event(security::Event::from_action("submit_evidence", &detail));
         self.events
             .send_input(Input::Evidence(evidence.verify(committee).map_err(convert_invalid)?));
         Ok(proto::SubmitEvidenceResponse {})
@@ -143,9 +147,14 @@ impl Admin {
             matches!(call.role, ClientRole::Operator(_)),
             "only an operator may change the configuration",
         )?;
-        let record = ControlRecord::Configuration(Arc::new(
-            decode(&request.record).map_err(convert_invalid)?,
-        ));
+        let record: ConfigurationRecord = decode(&request.record).map_err(convert_invalid)?;
+        let detail = format!(
+            "epoch {}, configuration_digest {}",
+            record.change.epoch,
+            record.change.configuration.compute_digest()
+        );
+        call.record_event(security::Event::from_action("submit_change", &detail));
+        let record = ControlRecord::Configuration(Arc::new(record));
         let nonce = self.clock.read_time().as_micros() as u64;
         let batch = VerifiedBatch::from_control_record(
             &call.served.membership.get_committee(),
@@ -169,6 +178,7 @@ impl Admin {
             matches!(call.role, ClientRole::Operator(_)),
             "only an operator may set a fault",
         )?;
+        call.record_event(security::Event::from_action("set_fault", &request.behavior));
         let (sender, receiver) = tokio::sync::oneshot::channel();
         self.events.send_event(Event::SetBehavior(request.behavior, sender));
         receiver

@@ -17,13 +17,13 @@ use tonic::Status;
 
 use super::{SOCKET_BUFFER_BYTES, ServedLedger};
 use crate::listener::{AcceptedSocket, BufferedSocket, accept_selected_tls};
-use crate::membership::Membership;
+use crate::security::{Event, Source, report_key_check};
 
 const MAX_REFUSED_CALLS: u32 = 128;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 
 pub struct Authenticator {
-    membership: Membership,
+    served: Arc<ServedLedger>,
     framed_config: Arc<ServerConfig>,
     grpc_config: Arc<ServerConfig>,
 }
@@ -36,19 +36,25 @@ impl Authenticator {
             membership.get_committee().is_key_listed(key) || membership.is_retired()
         };
         let protocols = [FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL];
-        let framed_config =
-            build_server_config(host_key, Arc::new(is_accepted.clone()), &protocols);
-        let membership = served.membership.clone();
-        let is_known = move |key: &PublicKey| is_accepted(key) || was_client_key(&served, key);
-        let grpc_config = build_server_config(host_key, Arc::new(is_known), &[GRPC_PROTOCOL]);
-        Self { membership, framed_config, grpc_config }
+        let build_config = |accepts_former_keys: bool, protocols: &[&[u8]]| {
+            let (is_accepted, key_holders) = (is_accepted.clone(), served.key_holders.clone());
+            let check_key = move |key: &PublicKey| {
+                let is_allowed = is_accepted(key)
+                    || accepts_former_keys && key_holders.was_client_key(key.as_bytes());
+                report_key_check(key, is_allowed)
+            };
+            build_server_config(host_key, Arc::new(check_key), protocols)
+        };
+        let (framed_config, grpc_config) =
+            (build_config(false, &protocols), build_config(true, &[GRPC_PROTOCOL]));
+        Self { served, framed_config, grpc_config }
     }
 
     /// Returns the connection if the configuration lists its key.
     pub async fn authenticate_client(
         self: Arc<Self>,
         socket: AcceptedSocket,
-    ) -> Option<(PublicKey, TlsStream<BufferedSocket>)> {
+    ) -> Option<(Source, TlsStream<BufferedSocket>)> {
         let select_config = |hello: ClientHello<'_>| match hello
             .alpn()
             .into_iter()
@@ -59,16 +65,23 @@ impl Authenticator {
             false => self.grpc_config.clone(),
         };
         let progress = socket.progress.clone();
+        let address = socket.stream.peer_addr().ok().map(|address| address.ip());
+        let handshake = accept_selected_tls(select_config, socket, SOCKET_BUFFER_BYTES);
         let (key, stream) =
-            accept_selected_tls(select_config, socket, SOCKET_BUFFER_BYTES).await.ok()?;
-        if self.membership.get_committee().is_key_listed(&key) {
-            return Some((key, stream));
+            self.served.security.observe_handshake("client", address, handshake).await.ok()?;
+        let (source, membership) = (Source { key, address }, &self.served.membership);
+        if membership.get_committee().is_key_listed(&key) {
+            return Some((source, stream));
         }
-        if self.membership.is_retired()
+        if membership.is_retired()
             || stream.get_ref().1.alpn_protocol().is_some_and(is_framed_protocol)
         {
             return None;
         }
+        self.served.security.record_event(
+            &source,
+            Event::from_refusal("the key was revoked, replaced or suspended"),
+        );
         progress.await_finish(Box::pin(refuse_calls(stream))).await.ok();
         None
     }
@@ -78,17 +91,14 @@ fn is_framed_protocol(protocol: &[u8]) -> bool {
     [FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL].contains(&protocol)
 }
 
-fn was_client_key(served: &ServedLedger, key: &PublicKey) -> bool {
-    served.ledger.get_epochs().contains_client_key(key)
-}
-
 async fn refuse_calls(stream: TlsStream<BufferedSocket>) -> Result<(), h2::Error> {
     let mut builder = h2::server::Builder::new();
     builder.max_concurrent_streams(MAX_REFUSED_CALLS).max_header_list_size(MAX_HEADER_BYTES);
     let mut connection = builder.handshake::<_, Bytes>(stream).await?;
     while let Some((_, mut responder)) = connection.accept().await.transpose()? {
-        let refusal =
-            Status::permission_denied("the key is not registered: it was revoked or replaced");
+        let refusal = Status::permission_denied(
+            "the key is not registered: it was revoked, replaced or suspended",
+        );
         responder.send_response(refusal.into_http(), true)?;
         connection.graceful_shutdown();
     }

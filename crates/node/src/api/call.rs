@@ -1,9 +1,10 @@
 //! What every API method does first: authorize the caller, and wait for a fresh enough ledger.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nuvale_api::proto::Freshness;
+use nuvale_api::proto::{EntryRun, Freshness};
 use nuvale_storage::{Ledger, LedgerReader, StorageError};
 use nuvale_types::{ClientRole, Committee, MemberId, PublicKey};
 use tokio::time::timeout;
@@ -15,12 +16,16 @@ use super::read_pool::{ReadPermit, ReadPool};
 use crate::budget::Charge;
 use crate::membership::Membership;
 use crate::progress::{CommittedSize, SharedStatus};
+use crate::security::{BlockedKeys, Event, KeyHolders, ReadRange, SecurityRecorder};
 
 const MAX_WAIT: Duration = Duration::from_secs(10);
 /// How often the read barrier tests whether a leader change has discarded its blocks.
 const DISCARD_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// What the futures and the timer of a call in progress are charged.
 const CALL_COST_BYTES: usize = 2 << 10;
+
+/// Clients recognize these words.
+const UNLISTED_KEY: &str = "the key is not registered";
 
 /// The ledger that calls read, and what decides whether a call may read it.
 pub struct ServedLedger {
@@ -29,9 +34,24 @@ pub struct ServedLedger {
     pub status: SharedStatus,
     pub committed_size: CommittedSize,
     pub read_pool: ReadPool,
+    pub security: Arc<SecurityRecorder>,
+    pub key_holders: Arc<KeyHolders>,
+    pub blocked_keys: Arc<BlockedKeys>,
 }
 
 impl ServedLedger {
+    /// Records the refusal in the security log.
+    fn deny_call(&self, caller: &Caller, rule: &str) -> Status {
+        self.security.record_event(&caller.source, Event::from_refusal(rule));
+        Status::permission_denied(rule)
+    }
+
+    /// Also accepts a node's host key, so that its machine needs no client key to learn the epochs.
+    pub fn check_key_is_listed(&self, caller: &Caller) -> Result<(), Status> {
+        let is_listed = self.membership.get_committee().is_key_listed(&caller.source.key);
+        is_listed.then_some(()).ok_or_else(|| self.deny_call(caller, UNLISTED_KEY))
+    }
+
     async fn read_in_pool<T: Send + 'static>(
         &self,
         permit: ReadPermit,
@@ -120,7 +140,54 @@ impl<Role: CallerRole> Call<Role> {
     }
 
     pub fn require(&self, is_allowed: bool, rule: &str) -> Result<(), Status> {
-        is_allowed.then_some(()).ok_or_else(|| Status::permission_denied(rule))
+        is_allowed.then_some(()).ok_or_else(|| self.deny_call(rule))
+    }
+
+    pub fn deny_call(&self, rule: &str) -> Status {
+        self.served.deny_call(&self.caller, rule)
+    }
+
+    pub fn record_runs(
+        &self,
+        method: &'static str,
+        member_id: Option<MemberId>,
+        runs: &[EntryRun],
+    ) {
+        if let (Some(first), Some(last)) = (runs.first(), runs.last()) {
+            let positions = first.first_position..last.first_position + last.entries.len() as u64;
+            self.record_read(
+                method,
+                member_id,
+                positions,
+                runs.iter().map(|run| run.entries.len()).sum(),
+            );
+        }
+    }
+
+    pub fn get_key(&self) -> &PublicKey {
+        &self.caller.source.key
+    }
+
+    pub fn record_event(&self, event: Event) {
+        self.served.security.record_event(&self.caller.source, event);
+    }
+
+    /// Records a response that has `entry_count` payloads within `positions`. Those without any are not logged.
+    pub fn record_read(
+        &self,
+        method: &'static str,
+        member_id: Option<MemberId>,
+        positions: Range<u64>,
+        entry_count: usize,
+    ) {
+        if entry_count > 0 {
+            let range = Some(ReadRange::new(positions, entry_count as u64));
+            self.served.security.record_read(
+                &self.caller.source,
+                Event::Read { method, member_id },
+                range,
+            );
+        }
     }
 
     /// P3: waits until the ledger has at least the size that the client asks for.
@@ -224,22 +291,16 @@ pub fn get_wait(freshness: Freshness) -> Duration {
     Duration::from_millis(freshness.wait_ms.into()).min(MAX_WAIT)
 }
 
-/// Also accepts a node's host key, so that its machine needs no client key to learn the epochs.
-pub fn authorize_client_or_node<T>(
-    served: &ServedLedger,
-    request: &Request<T>,
-) -> Result<(), Status> {
-    let is_listed = served.membership.get_committee().is_key_listed(&get_caller(request).key);
-    is_listed.then_some(()).ok_or_else(|| Status::permission_denied("the key is not registered"))
-}
-
 fn get_caller<T>(request: &Request<T>) -> Arc<Caller> {
     request.extensions().get::<Arc<Caller>>().expect("every connection has a caller").clone()
 }
 
 fn find_role<Role: CallerRole>(served: &ServedLedger, caller: &Caller) -> Result<Role, Status> {
-    Role::find_role(&served.membership.get_committee(), &caller.key)
-        .ok_or_else(|| Status::permission_denied("the key is not registered"))
+    if served.blocked_keys.contains(&caller.source.key) {
+        return Err(served.deny_call(caller, "the operator of this node has blocked the key"));
+    }
+    Role::find_role(&served.membership.get_committee(), &caller.source.key)
+        .ok_or_else(|| served.deny_call(caller, UNLISTED_KEY))
 }
 
 /// The cause goes to the node's log. It names files, which are no concern of a client.

@@ -58,6 +58,7 @@ impl CopyVerifiers {
     ) -> Result<proto::ChallengeHistoryResponse, Status> {
         let is_allowed = call.role != Challenger::OtherClient;
         call.require(is_allowed, "only an operator or a node's host may challenge")?;
+        call.record_event(crate::security::Event::from_action("challenge_history", ""));
         if request.reports_only_state {
             return Ok(describe_state(&call.served));
         }

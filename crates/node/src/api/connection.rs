@@ -1,6 +1,7 @@
 //! Client connections: their identity and their limits.
 
 use std::io;
+use std::ops::Deref;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,7 +10,6 @@ use std::task::{Context as TaskContext, Poll};
 use foldhash::HashMap;
 use nuvale_api::framing::enable_keepalive;
 use nuvale_api::tls::TlsSocket;
-use nuvale_types::PublicKey;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::server::TlsStream;
@@ -19,6 +19,7 @@ use super::read_pool::ReadShare;
 use crate::budget::{Account, Budget, Charge};
 use crate::listener::{BufferedSocket, move_to_current_runtime};
 use crate::metrics::Metrics;
+use crate::security::Source;
 
 /// For the connections, requests and responses of all clients. The rest of 1 GiB is the node's own.
 const CLIENT_MEMORY_BYTES: usize = 352 << 20;
@@ -36,9 +37,22 @@ const TLS_SEND_BUFFER_BYTES: usize = 32 << 10;
 /// How many of one key's reads use the disk at a time.
 const MAX_READS_PER_KEY: usize = 8;
 
-/// The limits that all connections with one key share.
+/// The client of one connection.
 pub struct Caller {
-    pub key: PublicKey,
+    pub source: Source,
+    limits: Arc<KeyLimits>,
+}
+
+impl Deref for Caller {
+    type Target = KeyLimits;
+
+    fn deref(&self) -> &KeyLimits {
+        &self.limits
+    }
+}
+
+/// The limits that all connections with one key share.
+pub struct KeyLimits {
     descriptors: Arc<Account>,
     /// The memory of connections and calls. The three are apart so that none starves another.
     pub sessions: Arc<Account>,
@@ -53,7 +67,7 @@ pub struct ConnectionTable {
     memory: Arc<Budget>,
     /// A part of `memory`.
     session_memory: Arc<Budget>,
-    callers: HashMap<[u8; 32], Arc<Caller>>,
+    key_limits: HashMap<[u8; 32], Arc<KeyLimits>>,
 }
 
 impl ConnectionTable {
@@ -80,19 +94,18 @@ impl ConnectionTable {
                 (MIN_SHARE_BYTES, RESERVED_BYTES),
                 Default::default(),
             ),
-            callers: HashMap::default(),
+            key_limits: HashMap::default(),
         }
     }
 
     /// Returns `None`, which closes the connection, if the node or the key is at its limit.
     pub fn admit(
         &mut self,
-        key: PublicKey,
+        source: Source,
         mut stream: TlsStream<BufferedSocket>,
     ) -> Option<ClientConnection> {
-        let caller = self.callers.entry(*key.as_bytes()).or_insert_with(|| {
-            Arc::new(Caller {
-                key,
+        let limits = self.key_limits.entry(*source.key.as_bytes()).or_insert_with(|| {
+            Arc::new(KeyLimits {
                 descriptors: Account::open(&self.descriptors),
                 sessions: Account::open_nested(&self.session_memory, Some(&self.memory)),
                 requests: Account::open(&self.memory),
@@ -101,6 +114,7 @@ impl ConnectionTable {
                 reads_for_appends: ReadShare::new(MAX_READS_PER_KEY),
             })
         });
+        let caller = Arc::new(Caller { source, limits: limits.clone() });
         let charges = [
             caller.descriptors.try_charge(1).ok()?,
             caller.sessions.try_charge(CONNECTION_COST_BYTES).ok()?,
@@ -110,7 +124,7 @@ impl ConnectionTable {
         enable_keepalive(&socket.get_ref().0).ok()?;
         // The kernel closes a connection whose client accepts no data for this long.
         set_tcp_user_timeout(&socket.get_ref().0, TRANSFER_TIMEOUT.as_millis() as u32).ok()?;
-        let (caller, is_write_blocked) = (caller.clone(), Arc::default());
+        let is_write_blocked = Arc::default();
         Some(ClientConnection { stream, caller, is_write_blocked, charges })
     }
 }

@@ -29,7 +29,7 @@ fn authorize_selector(call: &Call, selector: Option<Selector>) -> Result<EntrySe
             ClientRole::Member(id) => Ok(EntrySelector::Reference { reference, party: Some(id) }),
             ClientRole::Auditor(_) => Ok(EntrySelector::Reference { reference, party: None }),
             ClientRole::Operator(_) => {
-                Err(Status::permission_denied("only members and auditors may search entries"))
+                Err(call.deny_call("only members and auditors may search entries"))
             }
         },
     }
@@ -133,10 +133,12 @@ pub async fn select_entries(
             count: 0,
         })
     };
-    match is_brief {
-        true => call.read_briefly(page_bytes + MAX_PROOF_BYTES, read).await,
-        false => call.read_ledger(page_bytes + MAX_PROOF_BYTES, read).await,
-    }
+    let response = match is_brief {
+        true => call.read_briefly(page_bytes + MAX_PROOF_BYTES, read).await?,
+        false => call.read_ledger(page_bytes + MAX_PROOF_BYTES, read).await?,
+    };
+    call.record_runs("SelectEntries", None, &response.runs);
+    Ok(response)
 }
 
 /// Returns the head, and a size of the ledger that includes it.
@@ -166,7 +168,7 @@ pub async fn find_keys(
     request: proto::FindKeysRequest,
 ) -> Result<proto::FindKeysResponse, Status> {
     let ClientRole::Member(member_id) = call.role else {
-        return Err(Status::permission_denied("only a member has idempotency keys"));
+        return Err(call.deny_call("only a member has idempotency keys"));
     };
     let digests = match request.key_digests.as_chunks() {
         (digests, []) if digests.len() <= MAX_LOOKUP_KEYS => {

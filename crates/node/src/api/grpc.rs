@@ -142,9 +142,7 @@ impl<S: UnaryService> GrpcServer<S> {
         request: Request<RecvStream>,
         responder: &mut SendResponse<Bytes>,
     ) -> Result<(), Status> {
-        if !self.served.membership.get_committee().is_key_listed(&caller.key) {
-            return Err(Status::permission_denied("the key is not registered"));
-        }
+        self.served.check_key_is_listed(&caller)?;
         let (mut parts, body) = request.into_parts();
         parts.extensions.insert(caller.clone());
         let mut requests = GrpcRequests::new(body, &caller.requests);

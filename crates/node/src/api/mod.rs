@@ -50,6 +50,7 @@ pub use self::starting::serve_start_status;
 pub use self::times::BlockRequester;
 use crate::ingress::Ingress;
 use crate::listener::accept_connections;
+use crate::security::Event;
 use crate::threads::DedicatedRuntime;
 
 const SOCKET_BUFFER_BYTES: usize = 16 << 10;
@@ -75,8 +76,9 @@ pub async fn serve_clients(service: Service, port: ClientPort) -> anyhow::Result
         pin!(accept_connections(listener, max_handshakes, handshake_runtime, handshake));
     let unary = LedgerServer::new(service).max_decoding_message_size(MAX_REQUEST_BYTES);
     let grpc = Arc::new(GrpcServer { unary, served: served.clone(), ingress: ingress.clone() });
-    while let Some((key, stream)) = connections.next().await {
-        let Some(connection) = table.admit(key, stream) else { continue };
+    while let Some((source, stream)) = connections.next().await {
+        let Some(connection) = table.admit(source, stream) else { continue };
+        served.security.record_event(&source, Event::Connected { port: "client" });
         if connection.get_protocol() == Some(FRAMED_APPEND_PROTOCOL) {
             tokio::spawn(serve_framed_append(
                 served.clone(),
@@ -202,8 +204,7 @@ impl Ledger for Service {
         &self,
         request: Request<GetEpochProofsRequest>,
     ) -> Reply<GetEpochProofsResponse> {
-        // The proofs verify by themselves, and lead a client away from a retired node.
-        call::authorize_client_or_node(&self.served, &request)?;
+        // Any listed key gets them: they verify by themselves, and lead a client away from a retired node.
         Ok(Response::new(admin::get_epoch_proofs(&self.served, request.into_inner())))
     }
 

@@ -127,7 +127,7 @@ pub async fn read(call: Call, request: proto::ReadRequest) -> Result<proto::Read
     let leaf_count = max_count.min(prefix.size - start);
     let visible_start = get_visible_start(&call);
     let page_bytes = call.limit_page_bytes(MAX_PAGE_BYTES);
-    read_page(&call, leaf_count, page_bytes, move |reader| {
+    let response = read_page(&call, leaf_count, page_bytes, move |reader| {
         let is_visible =
             |member_id, position| Call::may_read(role, member_id) && position >= visible_start;
         let leaves = reader.read_leaves(start..start + leaf_count, page_bytes, is_visible)?;
@@ -140,7 +140,11 @@ pub async fn read(call: Call, request: proto::ReadRequest) -> Result<proto::Read
             leaves: leaves.into_iter().map(|it| convert_leaf(it, request.omits_entries)).collect(),
         })
     })
-    .await
+    .await?;
+    let entries =
+        response.leaves.iter().filter(|leaf| matches!(leaf.content, Some(Content::Entry(_))));
+    call.record_read("Read", None, start..start + response.leaves.len() as u64, entries.count());
+    Ok(response)
 }
 
 /// C7: where an old ledger reused a member's ID, the earlier entries are another party's.
@@ -239,6 +243,7 @@ pub async fn read_stream(
         response.runs.iter().all(|run| run.first_position >= visible_start.0),
         "these entries are of a former member with the same ID: use another stream",
     )?;
+    call.record_runs("ReadStream", Some(stream.member_id), &response.runs);
     Ok(response)
 }
 
@@ -373,6 +378,12 @@ pub async fn read_blocks(
         page.blocks
             .iter()
             .try_for_each(|it| check_reader_version(it, request.max_format_version))?;
+    }
+    if let (Some(first), Some(last)) = (page.blocks.first(), page.blocks.last()) {
+        // A header has the size after its block, and `prepared` is its nearest known ancestor.
+        let positions =
+            first.block.header.prepared.checkpoint.size..last.block.header.checkpoint.size;
+        call.record_read("ReadBlocks", None, positions.clone(), positions.count());
     }
     let blocks = page.blocks.into_iter().map(|stored| proto::FullBlock {
         block: encode(&stored.block).into(),

@@ -32,6 +32,7 @@ pub use self::readers::{OpenConnection, PeerInputs, PeerReaders, QueuePermit, Re
 pub use self::topology::Peers;
 use crate::listener::{AcceptedSocket, accept_connections, accept_tls};
 use crate::membership::Membership;
+use crate::security::{Event, SecurityRecorder, Source, report_key_check};
 use crate::threads::DedicatedRuntime;
 
 /// Keeps the links in step with the configuration, and hands them the connections that peers open.
@@ -45,7 +46,7 @@ pub async fn run_peers(
     let (peers, mut membership) = (&connector.inbound.peers, connector.inbound.membership.clone());
     let is_allowed = {
         let peers = peers.clone();
-        Arc::new(move |key: &PublicKey| peers.find_link(key).is_some())
+        Arc::new(move |key: &PublicKey| report_key_check(key, peers.find_link(key).is_some()))
     };
     let acceptor = Arc::new(Acceptor {
         tls: build_server_config(
@@ -57,6 +58,7 @@ pub async fn run_peers(
         peers: peers.clone(),
         membership: membership.clone(),
         ledger,
+        security: connector.inbound.security.clone(),
         log: HandshakeLog::default(),
     });
     let handshake = move |socket| acceptor.clone().accept_connection(socket);
@@ -86,6 +88,7 @@ struct Acceptor {
     peers: Arc<Peers>,
     membership: Membership,
     ledger: Arc<Ledger>,
+    security: Arc<SecurityRecorder>,
     /// For connections that prove no listed key.
     log: HandshakeLog,
 }
@@ -93,10 +96,15 @@ struct Acceptor {
 impl Acceptor {
     async fn accept_connection(self: Arc<Self>, socket: AcceptedSocket) -> Option<()> {
         let address = socket.stream.peer_addr().ok()?;
-        let accepted = accept_tls(self.tls.clone(), socket, SOCKET_BUFFER_BYTES).await;
+        let handshake = accept_tls(self.tls.clone(), socket, SOCKET_BUFFER_BYTES);
+        let accepted = self.security.observe_handshake("peer", Some(address.ip()), handshake).await;
         let (key, mut stream) =
             accepted.map_err(|error| self.log.log_error(address, &error.into())).ok()?;
         let link = self.peers.find_link(&key)?;
+        self.security.record_event(
+            &Source { key, address: Some(address.ip()) },
+            Event::Connected { port: "peer" },
+        );
         if stream.get_ref().1.alpn_protocol() == Some(epoch_proofs::ALPN_PROTOCOL) {
             let epochs = self.membership.select_newest_epochs(&self.ledger.get_epochs());
             return epoch_proofs::serve_epoch_proof(stream, epochs).await.ok();

@@ -73,7 +73,7 @@ fn parse_replacement(text: &str) -> anyhow::Result<(NodeId, NodeId)> {
     Ok((old.trim().parse()?, new.trim().parse()?))
 }
 
-fn parse_role(text: &str) -> anyhow::Result<ClientRole> {
+pub fn parse_role(text: &str) -> anyhow::Result<ClientRole> {
     let (role, id) = text.split_once(':').context("expected a role and an ID, as in member:17")?;
     let id = id.trim().parse()?;
     Ok(match role.trim().to_lowercase().as_str() {

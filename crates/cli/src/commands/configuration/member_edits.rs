@@ -38,7 +38,7 @@ enum KeySelector {
     Member(MemberId),
 }
 
-fn parse_key(text: &str) -> anyhow::Result<PublicKey> {
+pub fn parse_key(text: &str) -> anyhow::Result<PublicKey> {
     let bytes: [u8; 32] = const_hex::decode_to_array(text.trim())
         .context("expected a public key of 64 hexadecimal digits")?;
     Ok(PublicKey::from_bytes(&bytes)?)

@@ -20,6 +20,8 @@ use nuvale_types::{ConfigurationChange, ConfigurationRecord, EpochChain};
 
 pub use self::diff::describe_quorums;
 pub use self::edits::Edits;
+pub use self::edits::parse_role;
+pub use self::member_edits::parse_key;
 pub use self::proposal::{Action, Proposal};
 use crate::exit::ClassifyError;
 use crate::key_option::KeyOption;

@@ -5,10 +5,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use nuvale_client::{Signer};
 use nuvale_api::files::{create_file, read_json_file, replace_file_with_mode};
+use nuvale_client::Signer;
 use nuvale_execution::{FullBlock, SignedLoss};
-use nuvale_types::{ClientRole, Committee, ConfigurationChange, ConfigurationError, Digest, Domain, Epoch, EpochChain, EpochProof, OperatorSignature, PlannedSnapshot, RecoveryPlan, VerifyError};
+use nuvale_types::{
+    ClientRole, Committee, ConfigurationChange, ConfigurationError, Digest, Domain, Epoch,
+    EpochChain, EpochProof, OperatorSignature, PlannedSnapshot, RecoveryPlan, VerifyError,
+};
 use serde::{Deserialize, Serialize};
 
 use super::carried_blocks::CarriedBlocks;
@@ -263,7 +266,8 @@ impl Proposal {
             bail!("the key is not that of an operator of epoch {}", self.committee().epoch());
         };
         self.check_identities()?;
-        let sign = async |message| key.sign_message(message).await.map_err(nuvale_client::Error::from);
+        let sign =
+            async |message| key.sign_message(message).await.map_err(nuvale_client::Error::from);
         let signature = sign(self.action().encode_signed_bytes()).await?;
         add_signatures(&mut self.file.signatures, &[OperatorSignature { operator_id, signature }]);
         if let (Action::Recovery(plan), Some(snapshot)) =

@@ -10,13 +10,29 @@ const MODULE_PATH: &str = "/usr/lib/softhsm/libsofthsm2.so";
 const PIN: &str = "pin-4711";
 
 fn create_token(cluster: &TestCluster) {
-    let (directory, settings_file) = (cluster.resolve_path("tokens"), cluster.resolve_path("softhsm.conf"));
+    let (directory, settings_file) =
+        (cluster.resolve_path("tokens"), cluster.resolve_path("softhsm.conf"));
     fs::create_dir(&directory).unwrap();
     fs::write(&settings_file, format!("directories.tokendir = {}", directory.display())).unwrap();
-    nuvale_api::files::create_file(&cluster.resolve_path("pin"), 0o600, format!("{PIN}\r\n").as_bytes()).unwrap();
+    nuvale_api::files::create_file(
+        &cluster.resolve_path("pin"),
+        0o600,
+        format!("{PIN}\r\n").as_bytes(),
+    )
+    .unwrap();
     let mut command = Command::new("softhsm2-util");
-    command.args(["--init-token", "--free", "--label", "bank", "--so-pin", "12345678", "--pin", PIN]);
-    let output = command.env("SOFTHSM2_CONF", settings_file).output().expect("SoftHSM is installed");
+    command.args([
+        "--init-token",
+        "--free",
+        "--label",
+        "bank",
+        "--so-pin",
+        "12345678",
+        "--pin",
+        PIN,
+    ]);
+    let output =
+        command.env("SOFTHSM2_CONF", settings_file).output().expect("SoftHSM is installed");
     assert!(output.status.success(), "{output:?}");
 }
 
@@ -34,14 +50,17 @@ fn invoke_with_uri(cluster: &TestCluster, uri: &str, arguments: &str) -> Invocat
 async fn a_member_an_auditor_and_an_operator_work_with_keys_that_cannot_be_extracted() {
     let cluster = TestCluster::start(4).await;
     create_token(&cluster);
-    let invoke = |role: &str, arguments: &str| invoke_with_uri(&cluster, &format_uri(role), arguments);
+    let invoke =
+        |role: &str, arguments: &str| invoke_with_uri(&cluster, &format_uri(role), arguments);
     for role in ["member", "auditor", "operator"] {
         let keygen = format!("keygen {role} --id 3");
         let part = invoke(role, &keygen).run().await.expect_exit_code(0).stdout;
         assert_eq!(invoke(role, &keygen).run().await.stdout, part, "a repetition replaced the key");
         fs::write(cluster.resolve_path(&format!("{role}.toml")), part).unwrap();
     }
-    cluster.change_configuration("--rekey member.toml --add auditor.toml --rekey operator.toml").await;
+    cluster
+        .change_configuration("--rekey member.toml --add auditor.toml --rekey operator.toml")
+        .await;
 
     let append = invoke("member", "append --timeout 60s --lines -").with_input("first\nsecond\n");
     let outcome = append.run().await.expect_exit_code(0);
@@ -54,9 +73,14 @@ async fn a_member_an_auditor_and_an_operator_work_with_keys_that_cannot_be_extra
     invoke("operator", propose).run().await.expect_exit_code(0);
     invoke("operator", "configuration sign named.json").run().await.expect_exit_code(0);
     for id in 0..2 {
-        cluster.run_as_operator(&format!("configuration sign --key operators/{id}.key named.json")).await;
+        cluster
+            .run_as_operator(&format!("configuration sign --key operators/{id}.key named.json"))
+            .await;
     }
-    invoke("operator", "configuration submit --timeout 60s named.json").run().await.expect_exit_code(0);
+    invoke("operator", "configuration submit --timeout 60s named.json")
+        .run()
+        .await
+        .expect_exit_code(0);
     invoke("auditor", "audit --timeout 60s").run().await.expect_exit_code(0);
 }
 
@@ -73,7 +97,9 @@ async fn each_unusable_uri_is_named_without_its_pin() {
         ("libsofthsm2", "missing", "cannot load the module-path"),
         ("object=", "label=", "\"label\" is not an attribute"),
     ] {
-        let outcome = invoke_with_uri(&cluster, &uri.replace(old, new), "read").expect_error(2, message).await;
+        let outcome = invoke_with_uri(&cluster, &uri.replace(old, new), "read")
+            .expect_error(2, message)
+            .await;
         assert!(!outcome.stderr.contains(PIN), "{}", outcome.stderr);
     }
     let help = Invocation::new("read --help").with_variable("NUVALE_KEY", &uri).run().await;
@@ -84,7 +110,11 @@ async fn each_unusable_uri_is_named_without_its_pin() {
 async fn a_key_file_that_others_can_read_is_reported() {
     let cluster = TestCluster::create(4).await;
     for (mode, is_reported) in [(0o600, false), (0o640, true), (0o604, true)] {
-        fs::set_permissions(cluster.resolve_path("members/0.key"), fs::Permissions::from_mode(mode)).unwrap();
+        fs::set_permissions(
+            cluster.resolve_path("members/0.key"),
+            fs::Permissions::from_mode(mode),
+        )
+        .unwrap();
         let stderr = cluster.invoke_as_member(0, "read --timeout 10ms").run().await.stderr;
         assert_eq!(stderr.contains("other users can read"), is_reported, "{stderr}");
     }

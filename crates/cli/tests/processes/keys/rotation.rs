@@ -27,7 +27,8 @@ async fn append_during_change(cluster: &TestCluster, writer: &StreamWriter, chan
         appends.push(writer.append("instruction".into()));
     }
     appends.push(writer.append("instruction".into()));
-    let sequences = Vec::from_iter(join_all(appends).await.into_iter().map(|it| it.unwrap().sequence));
+    let sequences =
+        Vec::from_iter(join_all(appends).await.into_iter().map(|it| it.unwrap().sequence));
     assert!(sequences.array_windows().all(|[first, second]| first + 1 == *second));
     sequences.last().unwrap() + 1
 }
@@ -56,10 +57,16 @@ async fn a_rotation_with_two_keys_fails_no_append_and_the_old_key_then_fails_at_
 async fn a_writer_that_loses_the_last_stream_to_another_fails_at_once() {
     let cluster = TestCluster::start(4).await;
     cluster.change_configuration("--max-streams-per-member 1").await;
-    let (first, second) = (open_writer(&cluster, "members/0.key", 0).await, open_writer(&cluster, "members/0.key", 1).await);
+    let (first, second) = (
+        open_writer(&cluster, "members/0.key", 0).await,
+        open_writer(&cluster, "members/0.key", 1).await,
+    );
     first.append("first".into()).await.unwrap();
     let (start, outcome) = (Instant::now(), second.append("second".into()).await);
-    assert!(matches!(outcome, Err(AppendError::Unknown(Error::TooManyStreams { limit: 1 }))), "{outcome:?}");
+    assert!(
+        matches!(outcome, Err(AppendError::Unknown(Error::TooManyStreams { limit: 1 }))),
+        "{outcome:?}"
+    );
     assert!(start.elapsed() < TIMEOUT / 4);
 }
 
@@ -70,7 +77,8 @@ async fn a_read_key_reads_the_members_payloads_and_cannot_append() {
     cluster.append_lines(1, "foreign").await;
     cluster.generate_part("reader.toml", "member --id 0 --key reader.key").await;
     cluster.change_configuration("--add-read-key reader.toml").await;
-    let mut lines = cluster.invoke_as_operator("read --timeout 60s --key reader.key").read_json().await;
+    let mut lines =
+        cluster.invoke_as_operator("read --timeout 60s --key reader.key").read_json().await;
     lines.retain(|line| line.get("payload_base64").is_some());
     assert_eq!(get_numbers(&lines, "position"), [0]);
     let append = cluster.invoke_as_operator("append --timeout 60s --key reader.key --lines -");
@@ -85,17 +93,30 @@ async fn rotations_add_nothing_to_receipts_or_the_epoch_file() {
         let keygen = format!("member --id 1 --name DEUTDEFF --key {epoch}.key");
         cluster.generate_part("next.toml", &keygen).await;
         cluster.change_configuration("--rekey next.toml").await;
-        let append = cluster.invoke_as_operator(&format!("append --timeout 60s --key {epoch}.key --lines -"));
+        let append = cluster
+            .invoke_as_operator(&format!("append --timeout 60s --key {epoch}.key --lines -"));
         receipts.extend(append.with_input("instruction").read_json().await);
     }
-    let saved: Vec<Value> = serde_json::from_slice(&fs::read(cluster.resolve_path("cluster.epochs.json")).unwrap()).unwrap();
+    let saved: Vec<Value> =
+        serde_json::from_slice(&fs::read(cluster.resolve_path("cluster.epochs.json")).unwrap())
+            .unwrap();
     assert_eq!(saved.len(), 1);
     cluster.verify_lines(&receipts).await;
 
-    let receipt = cluster.invoke_from_genesis("receipt --timeout 60s --key 4.key --sequence 1").read_json().await.remove(0);
+    let receipt = cluster
+        .invoke_from_genesis("receipt --timeout 60s --key 4.key --sequence 1")
+        .read_json()
+        .await
+        .remove(0);
     assert_eq!(receipt["epoch_proofs"].as_array().unwrap().len(), 1);
-    let outcome = cluster.invoke_from_genesis("verify --show -").with_input(receipt.to_string()).run().await;
-    assert!(outcome.stdout.contains("member 1 (\"DEUTDEFF\")"), "{}{}", outcome.stdout, outcome.stderr);
+    let outcome =
+        cluster.invoke_from_genesis("verify --show -").with_input(receipt.to_string()).run().await;
+    assert!(
+        outcome.stdout.contains("member 1 (\"DEUTDEFF\")"),
+        "{}{}",
+        outcome.stdout,
+        outcome.stderr
+    );
     cluster.audit_running_nodes("").await;
 
     // The removed key was listed only in an epoch that the clients skip.
@@ -103,6 +124,7 @@ async fn rotations_add_nothing_to_receipts_or_the_epoch_file() {
     cluster.change_configuration("--add added.toml").await;
     cluster.change_configuration("--revoke member:9").await;
     cluster.generate_part("reused.toml", "member --id 9 --key reused.key").await;
-    let propose = cluster.invoke_as_operator("configuration propose --add reused.toml --output reused.json");
+    let propose =
+        cluster.invoke_as_operator("configuration propose --add reused.toml --output reused.json");
     propose.expect_error(1, "member 9 was removed after epoch 5").await;
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join_all};
 use nuvale_api::files::read_key_file;
 use nuvale_client::{
-    AppendError, Client, ClientOptions, Cluster, Error, ExternalKey, Rejection, Signer, SignerError, StreamOptions,
+    AppendError, Client, ClientOptions, Cluster, Error, ExternalKey, Rejection, Signer,
+    SignerError, StreamOptions,
 };
 use nuvale_types::{PublicKey, Signature, SigningKey, StreamId};
 use tokio::sync::watch;
@@ -48,10 +49,18 @@ impl ExternalKey for TestKey {
     }
 }
 
-fn create_client(cluster: &TestCluster, timeout: Duration) -> (Client, watch::Sender<Behavior>, Arc<AtomicU64>) {
-    let ((sender, behavior), signature_count) = (watch::channel(Behavior::Sign), Arc::<AtomicU64>::default());
+fn create_client(
+    cluster: &TestCluster,
+    timeout: Duration,
+) -> (Client, watch::Sender<Behavior>, Arc<AtomicU64>) {
+    let ((sender, behavior), signature_count) =
+        (watch::channel(Behavior::Sign), Arc::<AtomicU64>::default());
     let key = read_key_file(cluster.resolve_path("members/0.key")).unwrap();
-    let signer = Signer::from_external_key(TestKey { key, behavior, signature_count: signature_count.clone() });
+    let signer = Signer::from_external_key(TestKey {
+        key,
+        behavior,
+        signature_count: signature_count.clone(),
+    });
     let options = ClientOptions { timeout, ..Default::default() };
     let ledger = Cluster::open(cluster.resolve_path("cluster.toml")).unwrap();
     (Client::new(ledger, signer, options), sender, signature_count)
