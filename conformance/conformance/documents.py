@@ -1,6 +1,5 @@
 """Verifies a file of receipts, reads and evidence, and finds what it leaves unproved."""
 
-import base64
 import codecs
 import struct
 from collections import defaultdict
@@ -11,7 +10,7 @@ from itertools import pairwise
 from .configuration import hash_configuration_record
 from .encoding import CHECKPOINT, DIGEST, U64, InvalidError, Json, parse_json, require
 from .lists import ListChecker, Stream
-from .merkle import hash_entry, verify_range
+from .merkle import verify_range
 from .verifier import Verifier, normalize_hexadecimal
 
 ENTRY_FIELDS = {"member_id", "stream_id", "sequence", "salt", "payload_base64"}
@@ -85,16 +84,16 @@ def verify_read(verifier: Verifier, leaves: list[Json], last_line: Json) -> None
         start = leaves[0]["position"]
         positions = [leaf["position"] for leaf in leaves]
         require(positions == list(range(start, start + len(leaves))), "the positions have a gap")
-        verify_range(start, list(map(verify_leaf_hash, leaves)), proof, checkpoint)
+        verify_range(start, [verify_leaf_hash(verifier, it) for it in leaves], proof, checkpoint)
     except (AttributeError, KeyError, TypeError, ValueError, struct.error) as error:
         raise InvalidError(f"the read is malformed: {error!r}") from error
 
 
-def verify_leaf_hash(leaf: Json) -> bytes:
+def verify_leaf_hash(verifier: Verifier, leaf: Json) -> bytes:
     """Returns `leaf_hash`, which must be the hash of the content if the line has any."""
     leaf_hash, content_names = DIGEST(leaf["leaf_hash"]), leaf.keys() - {"position", "leaf_hash"}
-    if content_names == ENTRY_FIELDS:
-        content_hash = hash_entry(leaf, base64.b64decode(leaf["payload_base64"], validate=True))
+    if content_names - {"envelope"} == ENTRY_FIELDS:
+        content_hash = verifier.hash_entry_line(leaf)
     elif content_names == {"configuration_record"}:
         content_hash = hash_configuration_record(leaf["configuration_record"])
     else:

@@ -178,6 +178,14 @@ CUTOFF_PROOF = define_structure(
     epoch=U64,
     signatures=define_list(define_structure(node_id=U16, signature=SIGNATURE)),
 )
+MEMBER_STATEMENT = define_structure(
+    member_id=U32,
+    sent_count=U64,
+    received_count=U64,
+    until=CUTOFF_PROOF,
+    epoch=U64,
+    signatures=define_list(define_structure(node_id=U16, signature=SIGNATURE)),
+)
 RECEIPT = define_structure(
     position=U64,
     member_id=U32,

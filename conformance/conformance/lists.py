@@ -32,6 +32,8 @@ class Run:
 @dataclass
 class ListChecker:
     runs: dict[Stream, list[Run]] = field(default_factory=dict)
+    unindexed_count: int | None = None
+    """The lines so far of an open list without indexes."""
 
     def record_line(self, line: bytes, stream: Stream, index: int | None) -> None:
         """Only the `checkpoint` line of a read has no `index`."""
@@ -39,6 +41,18 @@ class ListChecker:
         match = re.match(b"\t \t([ \t]*)", line)
         digits = match[1].translate(bytes.maketrans(b" \t", b"01")) if match else b""
         preceding_count = int(b"0" + digits, 2) if match else None
+        if self.unindexed_count is not None or line.startswith(b" \t  "):
+            require(
+                not is_start or self.unindexed_count is None,
+                "a list is incomplete: it lacks its end",
+            )
+            count, is_end = self.unindexed_count or 0, line.rstrip().endswith(b" \t }")
+            require(
+                not is_end or (preceding_count or 0) == count,
+                "a list is incomplete: it lacks a line",
+            )
+            self.unindexed_count = None if is_end else count + 1
+            return
         run = runs[-1] if runs and not runs[-1].has_end and not is_start else None
         if index is not None:
             if run and index > run.next_index:
@@ -62,6 +76,7 @@ class ListChecker:
 
     def check_completeness(self) -> None:
         """Call it at the end of the file."""
+        require(self.unindexed_count is None, "a list is incomplete: it lacks its end")
         for stream, runs in self.runs.items():
             # The index that each open list lacks, with the index that it must reach.
             open_lists: list[tuple[int, int]] = []

@@ -1,6 +1,5 @@
 """Verifies certificates and the proofs built on them, as docs/reference/formats.md says."""
 
-import base64
 import re
 import struct
 import tomllib
@@ -22,6 +21,7 @@ from .encoding import (
     EVIDENCE,
     HEADER,
     HEADER_LINE,
+    MEMBER_STATEMENT,
     RECEIPT,
     STATEMENT,
     U16,
@@ -35,13 +35,21 @@ from .encoding import (
     require,
     tag_message,
 )
+from .envelopes import check_statement_entries, encode_stored_bytes
 from .epoch import Epoch, validate_configuration, verify_signatures
 from .merkle import EMPTY_CHECKPOINT, hash_entry, verify_inclusion
 
 MAX_PREPARED_DISTANCE = 64
 MAX_EVIDENCE_HEADERS = 1024
 MAX_TIME_MS = 253_402_300_799_999
-TEXT_FIELDS = {"payload_base64", "peer_address", "client_address", "name"}
+TEXT_FIELDS = {
+    "payload_base64",
+    "peer_address",
+    "client_address",
+    "name",
+    "idempotency_key",
+    "reference",
+}
 EVIDENCE_STATEMENTS = {
     "conflicting-proposals": ("proposal", "proposal"),
     "conflicting-votes": ("vote", "vote"),
@@ -65,15 +73,18 @@ class Verifier:
         self._end_headers: dict[int, Json] = {}
 
     def verify_document(self, document: Json, following: Iterable[Json] = ()) -> None:
-        """Verifies a receipt, a cutoff or evidence, after the epoch proofs that it carries.
+        """Verifies a receipt, a cutoff, a statement or evidence, after its epoch proofs.
 
-        Evidence consumes the lines with its omitted headers from `following`.
+        Evidence consumes the lines with its omitted headers from `following`, and a statement those
+        of its receipts.
         """
         try:
             document = normalize_hexadecimal(document)
             self.verify_epoch_proofs(document)
             if "kind" in document:
                 self.verify_evidence(document, iter(following))
+            elif "statement" in document:
+                self.verify_member_statement(document, iter(following))
             elif "cutoff" in document:
                 self.verify_cutoff(document)
             else:
@@ -88,13 +99,64 @@ class Verifier:
             require(header["view"] > 0, "a recovery certificate has no time for recorded_at")
             expected = format_time(header["timestamp_ms"])
             require(fields.pop("recorded_at") == expected, f"recorded_at is not {expected}")
+        fields.pop("envelope", None)
         RECEIPT(fields)
         checkpoint = self.verify_certificate(receipt["certificate"])
-        payload = base64.b64decode(receipt["payload_base64"], validate=True)
-        is_canonical = base64.b64encode(payload).decode() == receipt["payload_base64"]
-        require(is_canonical, "payload_base64 is not canonical Base64")
-        leaf_hash = hash_entry(receipt, payload)
+        leaf_hash = self.hash_entry_line(receipt)
         verify_inclusion(leaf_hash, receipt["position"], receipt["inclusion_proof"], checkpoint)
+
+    def hash_entry_line(self, line: Json) -> bytes:
+        epochs = (
+            epoch for epoch in self.epochs.values() if epoch.configuration["format_version"] >= 2
+        )
+        envelope_start = min((epoch.genesis_checkpoint["size"] for epoch in epochs), default=None)
+        return hash_entry(line, encode_stored_bytes(line, self.ledger_id, envelope_start))
+
+    def verify_member_statement(self, document: Json, following: Iterator[Json]) -> None:
+        (statement,) = remove_epoch_proofs(document).values()
+        until, since = statement["until"], statement.get("since")
+        MEMBER_STATEMENT({name: value for name, value in statement.items() if name != "since"})
+        self.verify_cutoff(until)
+        if "since" in statement:
+            CUTOFF_PROOF(since)
+            self.verify_cutoff(since)
+            require(since["cutoff"] <= until["cutoff"], "since is after until")
+        number, member_id, end = statement["epoch"], statement["member_id"], until["checkpoint"]
+        require(number >= until["epoch"], "the statement is of an earlier epoch than its cutoff")
+        start = max(since["checkpoint"]["size"] if since else 0, self._find_member_start(member_id))
+        positions, epoch = range(min(start, end["size"]), end["size"]), self._get_epoch(number)
+        fields = (
+            DIGEST(self.ledger_id),
+            U64(number),
+            U32(member_id),
+            U64(positions.start),
+            CHECKPOINT(end),
+        )
+        counts = U64(statement["sent_count"]), U64(statement["received_count"])
+        signatures = statement["signatures"]
+        verify_signatures(
+            epoch.get_host_keys(), tag_message("entry-counts", *fields, *counts), signatures
+        )
+        require(len(signatures) > epoch.configuration["max_faulty"], "too few nodes signed")
+
+        def verify_line(line: Json) -> Json:
+            self.verify_epoch_proofs(line)
+            self.verify_receipt(normalize_hexadecimal(line))
+            return line
+
+        check_statement_entries(statement, positions, map(verify_line, following))
+
+    def _find_member_start(self, member_id: int) -> int:
+        """Where the ID last returned with another key, which only format version 1 allowed."""
+        start, last_key, was_listed = 0, None, False
+        for _, epoch in sorted(self.epochs.items()):
+            if epoch.configuration["format_version"] > 1:
+                break
+            keys = {member["id"]: member["key"] for member in epoch.configuration["members"]}
+            if not was_listed and last_key not in (None, keys.get(member_id, last_key)):
+                start = epoch.genesis_checkpoint["size"]
+            last_key, was_listed = keys.get(member_id, last_key), member_id in keys
+        return start
 
     def verify_cutoff(self, proof: Json) -> None:
         CUTOFF_PROOF(remove_epoch_proofs(proof))
@@ -192,7 +254,7 @@ class Verifier:
         verify_inclusion(leaf_hash, size - 1, proof["inclusion_proof"], checkpoint)
         next_epoch, next_number = Epoch(configuration, checkpoint), self._find_next_epoch(number)
         if next_number == number + 1:
-            known = self.epochs[next_number]
+            known = self.epochs[number + 1]
             ends = [
                 (item.compute_digest(), item.genesis_checkpoint) for item in (known, next_epoch)
             ]

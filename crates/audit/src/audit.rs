@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::Arc;
 
+use nuvale_client::TimeRange;
 use nuvale_execution::{CommittedState, ExecutedBlock, LogRecord, LostRange, Replay};
 use nuvale_storage::LogOffset;
 use nuvale_types::limits::PIPELINE_WINDOW;
@@ -14,6 +15,7 @@ use crate::block_times::BlockTimeChecker;
 use crate::chunk::CommittedBlock;
 use crate::copy::{Interruption, LedgerCopy};
 use crate::cutoffs::{CutoffChecker, FalseCutoff};
+use crate::entry_counts::EntryCounter;
 use crate::evidence::find_evidence;
 use crate::expectations::{Contradiction, list_leaf_hashes};
 use crate::pipeline::{Pipeline, build_thread_pool};
@@ -41,6 +43,8 @@ pub struct Audit {
     pub losses: ResumeStates,
     /// Verifies the prefix of `earlier` again.
     pub is_full: bool,
+    /// Counts each member's entries in this range. It implies `is_full`.
+    pub times: Option<TimeRange>,
     /// Limits how fast each source is read. By default only a busy node is read more slowly.
     pub max_bytes_per_second: Option<NonZero<u64>>,
 }
@@ -55,6 +59,7 @@ impl Audit {
             earlier: None,
             losses: Arc::default(),
             is_full: false,
+            times: None,
             max_bytes_per_second: None,
         }
     }
@@ -88,6 +93,10 @@ impl Audit {
         let mut comparison = Comparison {
             copies: copies.collect::<Result<_, AuditError>>()?,
             cutoffs: CutoffChecker::new(std::mem::take(&mut self.expectations.cutoffs)),
+            counter: EntryCounter::new(
+                std::mem::take(&mut self.expectations.statements),
+                self.times,
+            ),
             expectations: self.expectations,
             losses: self.losses.clone(),
             last_slot: start.state.get_epoch_and_height(),
@@ -138,6 +147,7 @@ impl Audit {
                 .collect(),
             epochs: comparison.get_longest_copy().state().epochs().clone(),
             unchecked_cutoffs: comparison.cutoffs.list_unchecked_times(),
+            range: (self.times.is_some() && outcome.is_ok()).then_some(comparison.counter.summary),
             backward_time_positions: comparison.block_times.backward_positions,
             outcome,
         })
@@ -169,6 +179,7 @@ impl Audit {
             self.expectations.insert(&"the earlier audit".into(), certificate, None)?;
             self.expectations.insert_epoch_ends(earlier.state.epochs());
             if !self.is_full
+                && self.times.is_none()
                 && self.expectations.can_start_at(certificate.checkpoint(), earlier.state.epochs())
                 && let sources = self.list_continuing_sources(&earlier)?
                 && !sources.is_empty()
@@ -228,6 +239,7 @@ struct Comparison {
     earlier_offsets: BTreeMap<u64, LogOffset>,
     block_times: BlockTimeChecker,
     cutoffs: CutoffChecker,
+    counter: EntryCounter,
 }
 
 impl Comparison {
@@ -247,6 +259,12 @@ impl Comparison {
             {
                 return Err(self.report_cutoff(FindingKind::FalseCutoff, cutoff).into());
             }
+            let epochs = self.copies.iter().map(|copy| copy.state().epochs());
+            let get_format = || {
+                let newest = epochs.max_by_key(|it| it.current().epoch());
+                newest.expect("an audit has a copy").get_envelope_format()
+            };
+            self.counter.check_block(&block, get_format, &dated_blocks)?;
             self.totals.payload_byte_count += payload_bytes as u64;
             self.totals.checkpoint = block.execution.checkpoint;
             show_progress(Progress { totals: self.totals, fraction: self.copies[0].fraction });
@@ -339,6 +357,7 @@ impl Comparison {
         }
         if end > size {
             self.totals_before_gap.get_or_insert(self.totals);
+            self.counter.skip_gap(end);
             self.totals.checkpoint.size = end;
             self.expectations.discard_prefix(end);
         }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use nuvale_execution::ExecutedBlock;
 use nuvale_types::{
-    Certificate, Checkpoint, Cutoff, Digest, Epoch, EpochChain, Height, Position,
+    Certificate, Checkpoint, Cutoff, Digest, Epoch, EpochChain, Height, MemberStatement, Position,
     VerifiedCertificate,
 };
 
 use crate::AuditError;
 use crate::cutoffs::ExpectedCutoff;
+use crate::entry_counts::{ExpectedCounts, MemberCounts};
 
 /// The most distinct certificates in the receipts of one audit. Each takes about 1 KB of memory.
 pub const MAX_EXPECTED_CHECKPOINTS: usize = 4_000_000;
@@ -45,6 +46,7 @@ pub struct Expectations {
     /// The position at which a recovery has ended each known epoch whose tail is unproved (C6).
     pub(crate) unproved_tails: BTreeMap<Epoch, u64>,
     pub(crate) cutoffs: Vec<ExpectedCutoff>,
+    pub(crate) statements: Vec<ExpectedCounts>,
 }
 
 impl Expectations {
@@ -92,6 +94,30 @@ impl Expectations {
         self.cutoffs.push(ExpectedCutoff { origin: origin.clone(), cutoff, epoch });
         self.count += 1;
         self.check_limits()
+    }
+
+    /// Expects the cutoffs and the counts of `statement`, which is valid under `epochs`.
+    pub fn insert_statement(
+        &mut self,
+        origin: &Arc<str>,
+        statement: &MemberStatement,
+        epochs: &EpochChain,
+    ) -> Result<(), AuditError> {
+        let &MemberStatement {
+            member_id, sent_count, received_count, ref since, ref until, ..
+        } = statement;
+        let positions = MemberStatement::get_positions(member_id, since.as_ref(), until, epochs);
+        let counts = MemberCounts { sent_count, received_count };
+        self.statements.push(ExpectedCounts {
+            origin: origin.clone(),
+            member_id,
+            positions,
+            counts,
+        });
+        since
+            .iter()
+            .chain([until])
+            .try_for_each(|it| self.insert_cutoff(origin, it.cutoff, it.epoch))
     }
 
     /// Expects that a copy which reaches the end of one of `epochs` has the same root there, and that no

@@ -9,6 +9,7 @@ mod block_times;
 mod chunk;
 mod copy;
 mod cutoffs;
+mod entry_counts;
 mod error;
 mod evidence;
 mod expectations;
@@ -22,6 +23,7 @@ mod uncommitted_bytes;
 mod verify;
 
 pub use audit::{Audit, ResumeStates};
+pub use entry_counts::{MemberCounts, RangeSummary};
 pub use error::AuditError;
 pub use expectations::{Expectations, MAX_EXPECTED_CHECKPOINTS, MAX_EXPECTED_LEAVES};
 pub use report::{CopySummary, Finding, FindingKind, NodeDefect, Progress, Report, Totals};

@@ -5,7 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::{BlockTime, Checkpoint, EpochChain, NodeId, Position, VerifiedEvidence};
 
-use crate::AuditCheckpoint;
+use crate::{AuditCheckpoint, RangeSummary};
 
 #[derive(Debug)]
 pub struct Report {
@@ -20,6 +20,8 @@ pub struct Report {
     pub backward_time_positions: Vec<u64>,
     /// The expected cutoffs whose last entries have no block time in the audited blocks.
     pub unchecked_cutoffs: Vec<BlockTime>,
+    /// For [`Audit::times`](crate::Audit::times), unless the audit has a finding.
+    pub range: Option<RangeSummary>,
     /// The epochs that the longest copy proves.
     pub epochs: EpochChain,
     /// Where a later audit can resume, or the first defect.
@@ -98,6 +100,8 @@ pub enum FindingKind {
     LostTail,
     /// A cutoff proof contradicts the ledger's checkpoints or block times.
     FalseCutoff,
+    /// The signed counts of a statement differ from the ledger's.
+    FalseStatement,
 }
 
 impl fmt::Display for FindingKind {
@@ -109,6 +113,7 @@ impl fmt::Display for FindingKind {
             Self::Fork => "fork",
             Self::LostTail => "lost_tail",
             Self::FalseCutoff => "false_cutoff",
+            Self::FalseStatement => "false_statement",
         })
     }
 }

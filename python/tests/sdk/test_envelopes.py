@@ -225,6 +225,11 @@ def test_a_statement_verifies_only_if_it_is_complete(shared_cluster, stream_id):
         shared_cluster, 1, "statement", "--since", since.isoformat(), "--until", until.isoformat()
     )
     assert "member 1 sent 3 and received 3 entries" in verify_text(shared_cluster, text)
+    options = ["--since", since.isoformat(), "--until", until.isoformat(), "--receipts=-", "--json"]
+    options += [f"--cluster={shared_cluster.cluster_file}"]
+    options += [f"--key={shared_cluster.directory}/auditor.key"]
+    audit = json.loads(run_command(BINARY, "audit", *options, input=text))
+    assert {"member_id": 1, "sent_count": 3, "received_count": 3} in audit["range"]["members"]
     cluster, lines = nuvale.Cluster(shared_cluster.cluster_file), text.splitlines()
     assert cluster.verify_lines([statement.to_json(), *lines[1:]] * 2) == 14
 

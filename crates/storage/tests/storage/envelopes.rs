@@ -5,11 +5,16 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use nuvale_execution::fixtures::ChainBuilder;
-use nuvale_storage::{EntrySelector, Leaf, Ledger, StorageError, StorageOptions};
+use nuvale_storage::{
+    ArchiveOptions, EntrySelector, Leaf, Ledger, StorageError, StorageOptions,
+    install_join_snapshot,
+};
 use nuvale_types::envelope::{KEYED_STREAM_ID, KeyDigest};
 use nuvale_types::{Committee, Envelope, FormatVersion, MemberId, Position};
 
+use crate::archive::create_archive;
 use crate::harness::*;
+use crate::join::build_snapshot;
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
 
@@ -18,7 +23,7 @@ fn build_flushing_options() -> StorageOptions {
 }
 
 /// Adds a block of 20 entries for each of `seeds`. Every fifth entry has no envelope.
-pub fn add_enveloped_blocks(history: &mut History, seeds: std::ops::Range<u32>) {
+fn add_enveloped_blocks(history: &mut History, seeds: std::ops::Range<u32>) {
     let format = history.builder.state.epochs().get_envelope_format();
     for seed in seeds {
         let encode_entry = |index: u32| {
@@ -60,7 +65,7 @@ fn list_selected(
 }
 
 /// Compares every kind of search with a scan of `history`. A search may fail, and must not differ.
-pub fn check_searches(ledger: &Ledger, history: &History) -> Result<(), StorageError> {
+fn check_searches(ledger: &Ledger, history: &History) -> Result<(), StorageError> {
     let (format, size) =
         (history.builder.state.epochs().get_envelope_format(), history.leaves.len() as u64);
     let entries = Vec::from_iter((0..).zip(&history.leaves).filter_map(|(position, leaf)| {
@@ -96,7 +101,7 @@ pub fn check_searches(ledger: &Ledger, history: &History) -> Result<(), StorageE
     Ok(())
 }
 
-pub fn wait_until_searchable(node: &TestNode, history: &History) {
+fn wait_until_searchable(node: &TestNode, history: &History) {
     wait_until("the index covers the ledger", || {
         check_searches(&node.storage.ledger, history).is_ok()
     });
@@ -228,4 +233,35 @@ fn a_key_counts_for_over_seven_days_and_then_expires() {
         || node.storage.ledger.get_reader().find_keys(MemberId(0), &digests, 0..80).unwrap();
     wait_until("the older key expires", || find_keys()[0].is_none());
     assert_eq!(find_keys(), [None, Some(21)]);
+}
+
+#[test]
+fn a_joined_node_refuses_searches_until_it_has_the_history() {
+    let (directory, history) = (tempfile::tempdir().unwrap(), build_history(20));
+    install_join_snapshot(directory.path(), &build_snapshot(&history, 15)).unwrap();
+    let mut node = TestNode::open(directory.path(), build_options());
+    node.commit(&history.commits[15..]);
+    check_searches(&node.storage.ledger, &history).unwrap_err();
+    node.storage.history[0].append_commits(&history.commits[..15]).unwrap();
+    wait_until_searchable(&node, &history);
+}
+
+#[test]
+fn searches_and_a_rebuild_read_archived_segments() {
+    let (root, mut history) = (tempfile::tempdir().unwrap(), build_history(5));
+    (0..5).for_each(|_| history.add_entries(build_stream(2, 7), &[[7; 2000]; 33]));
+    history.add_blocks(700);
+    let (directory, archive) = (root.path().join("data"), root.path().join("archive"));
+    fs::create_dir(&directory).unwrap();
+    let archive = Some(ArchiveOptions { max_local_bytes: 0, ..create_archive(&archive, "node-0") });
+    let open_node = || {
+        TestNode::open(&directory, StorageOptions { archive: archive.clone(), ..build_options() })
+    };
+    let mut node = open_node();
+    history.commits.chunks(25).for_each(|commits| node.commit(commits));
+    wait_until("the entries are evicted", || !directory.join("log/0000000000.segment").exists());
+    check_searches(&node.storage.ledger, &history).unwrap();
+    drop(node);
+    fs::remove_dir_all(directory.join("index/envelopes")).unwrap();
+    wait_until_searchable(&open_node(), &history);
 }

@@ -14,6 +14,10 @@ impl KnownEpochs {
         Self { chains: vec![saved] }
     }
 
+    pub fn get_saved_chain(&self) -> &EpochChain {
+        &self.chains[0]
+    }
+
     pub fn iter_chains(&self) -> impl Iterator<Item = &EpochChain> {
         self.chains.iter()
     }

@@ -19,7 +19,7 @@ use nuvale_audit::{
     Audit, AuditCheckpoint, AuditError, CopySummary, DirectorySource, NodeSource, Report, Source,
     find_forked_nodes,
 };
-use nuvale_client::{ClientOptions, Cluster, format_evidence_line};
+use nuvale_client::{ClientOptions, Cluster, TimeBound, TimeRange, format_evidence_line};
 use nuvale_storage::{ArchiveError, ArchiveFault, StorageError};
 use nuvale_types::{Committee, Epoch, EpochChain, NodeId, VerifiedEvidence};
 
@@ -38,6 +38,7 @@ Trusts only the cluster file. Exits 1 with the first bad position.
 Examples:
   nuvale audit --key ledger/auditor.key
   nuvale audit --data-dir ledger/nodes/0/data --resume audit.checkpoint
+  nuvale audit --key ledger/auditor.key --since 2027-01-07 --until 2027-01-08
   nuvale audit --archive s3://bucket/prefix
   nuvale audit --data-dir copy-a --data-dir copy-b --receipts bank-7.jsonl")]
 pub struct Arguments {
@@ -56,9 +57,15 @@ pub struct Arguments {
     /// Audit this node's copy; repeat it to compare several
     #[arg(long = "node", value_name = "I", requires = "key")]
     nodes: Vec<NodeId>,
-    /// Saved receipts or proofs that the ledger must agree with; repeatable
+    /// Saved receipts, statements or proofs that the ledger must agree with; repeatable
     #[arg(long = "receipts", value_name = "FILE")]
     receipt_files: Vec<PathBuf>,
+    /// Also count what each member has sent and received from this time on, like `nuvale statement`
+    #[arg(long, value_name = "TIME")]
+    since: Option<TimeBound>,
+    /// Also count what each member has sent and received before this time
+    #[arg(long, value_name = "TIME")]
+    until: Option<TimeBound>,
     /// Continue from the audit checkpoint in this file, if it exists, and save the new one there
     #[arg(long = "resume", value_name = "FILE")]
     resume_file: Option<PathBuf>,
@@ -214,6 +221,8 @@ impl Arguments {
 async fn prepare_audit(arguments: &Arguments, genesis: &Committee) -> anyhow::Result<Audit> {
     let mut audit = Audit::new(genesis.clone(), Vec::new());
     audit.is_full = arguments.is_full;
+    let times = TimeRange::from_bounds(arguments.since, arguments.until).or_usage_error()?;
+    audit.times = Some(times).filter(|times| *times != TimeRange::default());
     audit.losses = arguments.load_losses()?;
     audit.max_bytes_per_second =
         arguments.max_mb_per_s.and_then(|rate| NonZero::new(u64::from(rate.get()) * 1_000_000));

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use nuvale_audit::{Audit, Expectations};
 use nuvale_client::{FileVerifier, ProvedFact, Verdict};
+use nuvale_types::EpochChain;
 
 use super::known_epochs::{KnownEpochs, has_epoch_conflict};
 use super::{Arguments, classify_error};
@@ -33,9 +34,10 @@ pub async fn load_expectations(
                 (has_epochs_of_copies, verifier) = (true, earlier_verifier);
                 verdicts = epochs.verify_group(&mut verifier, &group);
             }
-            receipt_count += insert_verdicts(&mut expectations, path, verdicts)?;
+            receipt_count +=
+                insert_verdicts(&mut expectations, path, verdicts, epochs.get_saved_chain())?;
         }
-        insert_verdicts(&mut expectations, path, verifier.finish())?;
+        insert_verdicts(&mut expectations, path, verifier.finish(), epochs.get_saved_chain())?;
         ensure!(receipt_count > 0, "{path:?} contains no receipt or proof");
     }
     epochs.iter_chains().for_each(|chain| expectations.insert_epoch_ends(chain));
@@ -67,6 +69,7 @@ fn insert_verdicts(
     expectations: &mut Expectations,
     path: &Path,
     verdicts: impl IntoIterator<Item = Verdict>,
+    epochs: &EpochChain,
 ) -> anyhow::Result<u64> {
     let (origin, mut receipt_count) = (Arc::from(format!("{path:?}")), 0);
     for verdict in verdicts {
@@ -79,6 +82,10 @@ fn insert_verdicts(
         let Verdict { line_number, result, fact, .. } = verdict;
         if let Some(ProvedFact::Cutoff { cutoff, epoch }) = fact {
             expectations.insert_cutoff(&origin, cutoff, epoch)?;
+            receipt_count += 1;
+        }
+        if let Some(ProvedFact::Statement(statement)) = &fact {
+            expectations.insert_statement(&origin, statement, epochs)?;
             receipt_count += 1;
         }
         if let Some(line) =

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
-use nuvale_audit::{CopySummary, Finding, NodeDefect, Progress, Report};
+use nuvale_audit::{
+    CopySummary, Finding, MemberCounts, NodeDefect, Progress, RangeSummary, Report,
+};
 use serde_json::{Value, json};
 
 use crate::output::{print_json, print_line, print_progress};
@@ -58,6 +60,12 @@ pub fn print_summary(report: &Report, duration: Duration, is_json: bool) -> anyh
             report.unchecked_cutoffs.len()
         ));
     }
+    if report.range.as_ref().is_some_and(|range| !range.is_complete) {
+        print_progress(
+            "warning: the time range may have further entries: no audited block is dated after it, \
+             or lost blocks may be in it",
+        );
+    }
     for (epoch, position) in report.epochs.iter_unproved_tails() {
         print_progress(format_args!(
             "warning: a recovery has ended epoch {epoch} at position {position}, and its operators \
@@ -95,6 +103,14 @@ fn build_json(report: &Report, duration: Duration) -> Value {
         })
     };
     let describe_tail = |(epoch, position)| json!({ "epoch": epoch, "position": position });
+    let describe_range = |RangeSummary { positions, is_complete, members }: &RangeSummary| {
+        let members = Vec::from_iter(members.iter().map(|(member_id, counts)| {
+            let MemberCounts { sent_count, received_count } = counts;
+            json!({ "member_id": member_id, "sent_count": sent_count, "received_count": received_count })
+        }));
+        let (start, end) = (positions.start, positions.end);
+        json!({ "start": start, "end": end, "is_complete": is_complete, "members": members })
+    };
     let finding = report.outcome.as_ref().err();
     json!({
         "entry_count": report.verified.checkpoint.size,
@@ -110,6 +126,7 @@ fn build_json(report: &Report, duration: Duration) -> Value {
         "backward_time_positions": report.backward_time_positions,
         "unchecked_cutoffs": report.unchecked_cutoffs,
         "unproved_tails": Vec::from_iter(report.epochs.iter_unproved_tails().map(describe_tail)),
+        "range": report.range.as_ref().map(describe_range),
         "copies": Vec::from_iter(report.copies.iter().map(describe_copy)),
         "first_bad_position": finding.map(|finding| finding.position),
         "finding": finding.map(describe_finding),
@@ -135,6 +152,14 @@ fn print_text(report: &Report, duration: Duration) -> anyhow::Result<()> {
     ))?;
     if report.outcome.is_err() {
         return Ok(());
+    }
+    if let Some(RangeSummary { positions, members, .. }) = &report.range {
+        print_line(format_args!("the time range has the positions {positions:?}"))?;
+        for (member_id, MemberCounts { sent_count, received_count }) in members {
+            print_line(format_args!(
+                "member {member_id} sent {sent_count} and received {received_count} entries"
+            ))?;
+        }
     }
     for copy in &report.copies {
         let CopySummary { name, entry_count, uncertified_entry_count, has_torn_tail, .. } = copy;
