@@ -25,7 +25,7 @@ impl TestNode {
         Self { tracker, environment, height: Height(0) }
     }
 
-    /// Its collector is node 30, and its ingress nodes are 29 to 26.
+    /// Its collector is node 30, and its ingress nodes are 29 to 24.
     fn start_leader() -> Self {
         let mut leader = Self::new(LEADER_ID);
         leader.run_for(2 * PERIOD, get_usual_latency_us);
@@ -71,8 +71,8 @@ fn the_fastest_followers_get_the_roles_and_keep_them_while_others_are_a_little_f
     let mut leader = TestNode::start_leader();
     leader.run_for(8 * PERIOD, |id| Some(4000 + 30 * u64::from(id)));
     assert_eq!(leader.tracker.roles.collector_id, NodeId(30));
-    assert_eq!(leader.list_ingress_ids(), [29, 28, 27, 26]);
-    let relay_ids = [0].into_iter().chain(2..26).map(NodeId);
+    assert_eq!(leader.list_ingress_ids(), [29, 28, 27, 26, 25, 24]);
+    let relay_ids = [0].into_iter().chain(2..24).map(NodeId);
     assert_eq!(leader.tracker.roles.relay_ids, Vec::from_iter(relay_ids));
 }
 
@@ -82,8 +82,8 @@ fn a_slow_or_silent_node_loses_its_role_within_a_second_and_the_others_keep_thei
         let mut leader = TestNode::start_leader();
         leader
             .run_for(4 * PERIOD, |id| if id == 27 { latency_us } else { get_usual_latency_us(id) });
-        assert_eq!(leader.list_ingress_ids(), [29, 28, 25, 26]);
-        assert_eq!(leader.tracker.roles.relay_ids.len(), 24);
+        assert_eq!(leader.list_ingress_ids(), [29, 28, 23, 26, 25, 24]);
+        assert_eq!(leader.tracker.roles.relay_ids.len(), 22);
         assert!(!leader.tracker.roles.relay_ids.contains(&NodeId(27)));
     }
 }
@@ -93,8 +93,8 @@ fn a_disconnected_node_loses_its_role_with_the_next_proposal() {
     let mut leader = TestNode::start_leader();
     [30, 26].into_iter().for_each(|id| leader.environment.peers.set_connected(NodeId(id), false));
     leader.run_for(BLOCK_INTERVAL, get_usual_latency_us);
-    assert_eq!(leader.tracker.roles.collector_id, NodeId(25));
-    assert_eq!(leader.list_ingress_ids(), [29, 28, 27, 24]);
+    assert_eq!(leader.tracker.roles.collector_id, NodeId(23));
+    assert_eq!(leader.list_ingress_ids(), [29, 28, 27, 22, 25, 24]);
 }
 
 #[test]
@@ -102,10 +102,10 @@ fn a_fast_ingress_node_that_writers_avoid_loses_its_role_within_a_second() {
     let mut leader = TestNode::start_leader();
     for _ in 0..4 {
         let assigner = leader.tracker.assigner.as_mut().unwrap();
-        (26..29).for_each(|id| assigner.record_batch(NodeId(id), 50_000, 100));
+        (24..29).for_each(|id| assigner.record_batch(NodeId(id), 50_000, 100));
         leader.run_for(PERIOD, get_usual_latency_us);
     }
-    assert_eq!(leader.list_ingress_ids(), [25, 28, 27, 26]);
+    assert_eq!(leader.list_ingress_ids(), [23, 28, 27, 26, 25, 24]);
 }
 
 #[test]
@@ -118,7 +118,7 @@ fn the_leader_replaces_the_collector_after_more_than_f_reports() {
     }
     assert_eq!(leader.tracker.roles.collector_id, LEADER_ID);
     leader.run_for(PERIOD, get_usual_latency_us);
-    assert_eq!(leader.tracker.roles.collector_id, NodeId(25));
+    assert_eq!(leader.tracker.roles.collector_id, NodeId(23));
 }
 
 #[test]
@@ -167,7 +167,7 @@ fn only_the_current_leader_assigns_roles_and_ingress_nodes_outlast_it() {
     assert_eq!(*follower.tracker.roles, Roles::from_leader(LEADER_ID));
 
     let outbox = &mut follower.environment.outbox;
-    let excessive = Roles { ingress_ids: (0..5).map(NodeId).collect(), ..roles.clone() };
+    let excessive = Roles { ingress_ids: (0..7).map(NodeId).collect(), ..roles.clone() };
     assert!(follower.tracker.handle_assignment(LEADER_ID, VIEW, excessive, outbox).is_err());
     follower.handle_assignment(LEADER_ID, VIEW, Roles { collector_id: NodeId(5), ..roles.clone() });
     follower.tracker.enter_view(View(2), &mut follower.environment.outbox);

@@ -23,6 +23,7 @@ const MAX_MOVES_PER_PERIOD: usize = 16;
 const FOLLOWER_WEIGHT: usize = 2;
 /// A writer that stays for this many periods may find its ingress node far or faulty, and gets the next.
 const PERIODS_PER_SUGGESTION: usize = 3;
+const BATCH_INTERVAL_PER_ORIGIN: Duration = Duration::from_micros(200);
 
 #[derive(Clone, Copy, Default)]
 struct NodeLoad {
@@ -34,6 +35,8 @@ struct NodeLoad {
 pub struct Placement {
     /// See [`crate::peer::Roles`].
     pub ingress_ids: Vec<NodeId>,
+    /// How many nodes have originated batches in the last period.
+    origin_count: usize,
     period_start: Timestamp,
     nodes: BTreeMap<NodeId, NodeLoad>,
 }
@@ -59,6 +62,13 @@ impl Placement {
     /// Whether all writers of `own_id` should move to ingress nodes.
     pub fn is_redirecting(&self, own_id: NodeId) -> bool {
         !self.ingress_ids.is_empty() && !self.ingress_ids.contains(&own_id)
+    }
+
+    /// The least time between two batches of `own_id`, besides that of the settings. Every batch costs
+    /// each node a packet, so the nodes without the role share a constant rate of batches.
+    pub fn get_batch_interval(&self, own_id: NodeId) -> Duration {
+        let other_count = self.origin_count.saturating_sub(self.ingress_ids.len());
+        BATCH_INTERVAL_PER_ORIGIN * other_count as u32 * u32::from(self.is_redirecting(own_id))
     }
 
     /// The node for a writer that has stayed at `own_id` for `period_count` periods. An ingress node
@@ -87,6 +97,7 @@ impl Placement {
     ) -> Vec<(CallId, NodeId)> {
         let nodes = std::mem::take(&mut self.nodes);
         let period_start = std::mem::replace(&mut self.period_start, now);
+        self.origin_count = nodes.values().filter(|node| node.cost_bytes > 0).count();
         let total_bytes: usize = nodes.values().map(|node| node.cost_bytes).sum();
         let total_weight: usize = nodes.values().map(|node| node.weight).sum();
         let get_share = |node: &NodeLoad| total_bytes * node.weight / total_weight.max(1);

@@ -18,9 +18,9 @@ const MIN_SUSPENSION_BATCH_COUNT: u64 = 512;
 const SUSPENSION_FACTOR: u64 = 8;
 const MAX_SUSPENSION_BATCH_COUNT: u64 = 1 << 18;
 
-/// About √(n/2).
+/// Origins and relays then send about equally many copies of a batch.
 pub fn count_groups(node_count: usize) -> usize {
-    node_count.div_ceil(2).isqrt()
+    node_count.isqrt()
 }
 
 /// Nodes with the same [`Roles`] form the same groups.

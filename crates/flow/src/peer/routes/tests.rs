@@ -10,7 +10,7 @@ fn build_routes(node_count: u16, own_id: NodeId) -> Routes {
     Routes::new(&Vec::from_iter((0..node_count).map(NodeId)), own_id, None)
 }
 
-/// The nodes with a role and the slow ones would all be in one of four groups by their IDs.
+/// The nodes with a role and the slow ones are every fourth.
 fn build_roles() -> Roles {
     let ingress_ids = [0, 4, 8, 12].map(NodeId).into();
     let relay_ids = (3..31).rev().filter(|id| id % 4 != 0).map(NodeId).collect();
@@ -50,7 +50,7 @@ fn a_node_of_a_small_cluster_forwards_nothing() {
 #[test]
 fn only_large_batches_spread_over_several_relays_per_group() {
     let count_relays = |bytes| collect_relays(&mut build_routes(100, ORIGIN), bytes).len();
-    assert_eq!([SMALL_BATCH_BYTES, LARGE_BATCH_BYTES].map(count_relays), [7, 99]);
+    assert_eq!([SMALL_BATCH_BYTES, LARGE_BATCH_BYTES].map(count_relays), [10, 99]);
 }
 
 #[test]
@@ -61,7 +61,10 @@ fn only_the_listed_relays_get_batches_and_the_fastest_get_the_small_ones() {
         collect_relays(&mut routes, LARGE_BATCH_BYTES),
         BTreeSet::from_iter(roles.relay_ids)
     );
-    assert_eq!(collect_relays(&mut routes, SMALL_BATCH_BYTES), [26, 27, 29, 30].map(NodeId).into());
+    assert_eq!(
+        collect_relays(&mut routes, SMALL_BATCH_BYTES),
+        [25, 26, 27, 29, 30].map(NodeId).into()
+    );
 }
 
 /// The indexes of the batches that a node of `silent_ids` gets. Node 4 fetches every batch.
@@ -88,7 +91,7 @@ fn fetches_move_an_origin_off_every_silent_relay() {
 
 #[test]
 fn a_busy_origin_leaves_silent_relays_that_are_most_of_their_group() {
-    let silent_ids = [8, 12, 16, 24, 28].map(NodeId);
+    let silent_ids = [3, 8, 13, 18, 23].map(NodeId);
     assert_eq!(list_lost_batches(&mut build_routes(31, NodeId(1)), &silent_ids, 200).len(), 5);
 }
 
