@@ -192,13 +192,16 @@ fn write_commits(path: &Path, genesis: &Committee, commits: mpsc::Receiver<Commi
 
 fn copy_data_directory(source: &Path, target: &Path) -> Result<()> {
     let sealed_count = LogReader::open(source)?.get_segment_range()?.len().saturating_sub(2);
-    for (name, linked_count) in [("log", sealed_count), ("index", 0)] {
+    for (name, linked_count) in [("log", sealed_count), ("index", 0), ("index/envelopes", 0)] {
         fs::create_dir_all(target.join(name))?;
         let file_names = fs::read_dir(source.join(name))?.map(|entry| Ok(entry?.file_name()));
         let mut file_names = file_names.collect::<Result<Vec<_>>>()?;
         file_names.sort();
         for (index, file_name) in file_names.iter().enumerate() {
             let [from, to] = [source, target].map(|root| root.join(name).join(file_name));
+            if from.is_dir() {
+                continue;
+            }
             if index < linked_count {
                 fs::hard_link(from, to)
             } else {

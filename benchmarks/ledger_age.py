@@ -1,0 +1,234 @@
+#!/usr/bin/env python3
+"""Times the operations that must not slow down with a ledger's age. See journal/ledger-age.md.
+
+Usage: ledger_age.py BUILD_DIRECTORY SCENARIO...
+BUILD_DIRECTORY has nuvale and examples/generate_ledger. Each scenario prints one line:
+  start:VARIANT, peak:VARIANT          VARIANT is new, streams (409,600) or epochs (4,000)
+  history:PAYLOAD_MB, archive:PAYLOAD_MB
+"""
+
+import json
+import mmap
+import os
+import re
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+NODE_IDS = range(7)
+BASE_PORT = int(os.environ.get("BASE_PORT", "23400"))
+PEAK_WORKLOAD = Path(__file__).parent.parent / "workloads/peak.toml"
+VARIANTS = {
+    "new": [],
+    "streams": ["--idle-streams-per-member=1014"],
+    "epochs": ["--epoch-count=4000"],
+}
+Figures = dict[str, float]
+
+
+def wait_until(condition: Callable[[], object], timeout_s: float = 100) -> None:
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"the condition is still false after {timeout_s} s")
+        time.sleep(0.01)
+
+
+def measure_seconds(operation: Callable[[], object]) -> float:
+    start = time.monotonic()
+    operation()
+    return time.monotonic() - start
+
+
+class Cluster:
+    def __init__(self, executable: Path, directory: Path) -> None:
+        self.executable, self.directory = executable, directory
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.environment = {
+            **os.environ,
+            "NUVALE_CLUSTER": str(directory),
+            "NUVALE_KEY": str(directory / "operators/0.key"),
+        }
+
+    def run_command(self, arguments: str) -> None:
+        command = [self.executable, *arguments.split()]
+        result = subprocess.run(
+            command, cwd=self.directory, env=self.environment, capture_output=True, check=False
+        )
+        if result.returncode:
+            raise RuntimeError(f"nuvale {arguments}: {result.stderr.decode()}")
+
+    def start_node(self, node_id: int) -> None:
+        command = [self.executable, "node", "--cluster-dir", self.directory, f"--node={node_id}"]
+        with (self.directory / f"{node_id}.log").open("a") as log:
+            self.processes[node_id] = subprocess.Popen(command, stderr=log)
+
+    def stop_node(self, node_id: int) -> None:
+        self.processes[node_id].terminate()
+        self.processes.pop(node_id).wait()
+
+    def read_metric(self, node_id: int, name: str) -> float:
+        """Returns 0 if the node does not answer."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            url = f"http://127.0.0.1:{BASE_PORT + 4 * node_id + 2}/metrics"
+            text = opener.open(url, timeout=5).read().decode()
+        except OSError:
+            return 0
+        match = re.search(rf"^nuvale_{name} (\S+)", text, re.MULTILINE)
+        return float(match[1]) if match else 0
+
+    def wait_until_ready(self) -> None:
+        wait_until(lambda: all(self.read_metric(it, "ready") for it in self.processes))
+
+    def read_peak_mib(self, node_id: int) -> float:
+        status = Path(f"/proc/{self.processes[node_id].pid}/status").read_text()
+        return int(status.split("VmHWM:")[1].split()[0]) / 1024
+
+    def read_cpu_seconds(self, node_id: int) -> float:
+        fields = Path(f"/proc/{self.processes[node_id].pid}/stat").read_text().split()
+        return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
+    def restart_with_empty_disk(self, node_id: int) -> None:
+        self.stop_node(node_id)
+        shutil.rmtree(self.directory / f"nodes/{node_id}/data")
+        self.start_node(node_id)
+
+    def measure_p99_ms(
+        self, rate_scale: float, duration_s: int, operation: Callable[[], object] | None = None
+    ) -> float:
+        """The median of each second's p99, over the seconds of `operation` if there is one."""
+        workload, report = self.directory / "workload.toml", self.directory / "report.json"
+        text = PEAK_WORKLOAD.read_text().replace("duration_s = 15", f"duration_s = {duration_s}")
+        workload.write_text(text)
+        start_time = time.time() + 2
+        command = [self.executable, "bench", "--cluster-dir", self.directory, "--json", report]
+        command += [f"--workload={workload}", f"--rate-scale={rate_scale}"]
+        command += [f"--start-at={start_time:.3f}"]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL):
+            time.sleep(start_time + 2 - time.time())
+            second_count = round(measure_seconds(operation) + 0.5) if operation else duration_s
+        result = json.loads(report.read_text())
+        if result["total"]["failed_count"]:
+            raise RuntimeError(f"{result['total']['failed_count']} appends have failed")
+        return statistics.median(it["p99_ms"] for it in result["seconds"][2 : 2 + second_count])
+
+
+@contextmanager
+def start_cluster(build: Path, options: list[str], has_archives: bool) -> Iterator[Cluster]:
+    with tempfile.TemporaryDirectory() as directory:
+        options = [directory, f"--base-port={BASE_PORT}", "--copy-count=7", *options]
+        subprocess.run([build / "examples/generate_ledger", *options], check=True)
+        cluster = Cluster(build / "nuvale", Path(directory))
+        for node_id in NODE_IDS if has_archives else []:
+            url = f"file://{directory}/archive-{node_id}"
+            cluster.run_command(f"archive init --node {node_id} {url}")
+            settings = f"[archive]\nurl = '{url}'\nmax_local_bytes = 600_000_000\n"
+            settings += "[storage]\nsegment_bytes = 67_108_864\n"
+            (cluster.directory / f"nodes/{node_id}/node.toml").write_text(settings)
+        try:
+            for node_id in NODE_IDS:
+                cluster.start_node(node_id)
+            cluster.wait_until_ready()
+            yield cluster
+        finally:
+            for process in cluster.processes.values():
+                process.kill()
+                process.wait()
+
+
+def measure_start(cluster: Cluster) -> Figures:
+    cluster.run_command("configuration fetch")
+    # A joining node must lack 250,000 entries, and the load ends with a snapshot of the index.
+    cluster.measure_p99_ms(0.5, 5)
+    restart_seconds, cpu_seconds = [], []
+    for _ in range(3):
+        cluster.stop_node(5)
+        cluster.start_node(5)
+        restart_seconds.append(measure_seconds(cluster.wait_until_ready))
+        cpu_seconds.append(cluster.read_cpu_seconds(5))
+    figures = {
+        "restart_s": statistics.median(restart_seconds),
+        "restart_cpu_s": statistics.median(cpu_seconds),
+        "restart_mib": cluster.read_peak_mib(5),
+        "status_s": min(measure_seconds(lambda: cluster.run_command("status")) for _ in range(3)),
+        "before_join_mib": max(map(cluster.read_peak_mib, NODE_IDS)),
+    }
+    cluster.restart_with_empty_disk(5)
+    figures["join_s"] = measure_seconds(cluster.wait_until_ready)
+    return figures | {"join_mib": max(map(cluster.read_peak_mib, NODE_IDS))}
+
+
+def measure_disk_mb_s(paths: list[Path]) -> float:
+    """Direct reads of 16 MiB, which the kernel splits into parallel requests."""
+    buffer, byte_count, start = mmap.mmap(-1, 16 << 20), 0, time.monotonic()
+    for path in paths:
+        descriptor = os.open(path, os.O_RDONLY | os.O_DIRECT)
+        while (length := os.readv(descriptor, [buffer])) == len(buffer):
+            byte_count += length
+        os.close(descriptor)
+    return byte_count / 1e6 / (time.monotonic() - start)
+
+
+def measure_history(cluster: Cluster, has_archives: bool) -> Figures:
+    log_directory = cluster.directory / "nodes/0/data/log"
+    if has_archives:
+        wait_until(lambda: len(list(log_directory.glob("*.segment"))) <= 4, 600)
+        name = "archive_backlog_bytes"
+        wait_until(lambda: not any(cluster.read_metric(it, name) for it in NODE_IDS), 600)
+    figures = {"disk_mb_s": measure_disk_mb_s(sorted(log_directory.glob("*.segment")))}
+    figures["idle_p99_ms"] = cluster.measure_p99_ms(0.02, 4)
+
+    def verify_copy() -> None:
+        command = "status --verify --node 0"
+        figures["verify_s"] = measure_seconds(lambda: cluster.run_command(command))
+
+    def fetch_history() -> None:
+        wait_until(lambda: cluster.read_metric(5, "history_fetched_bytes_total"))
+        start = time.monotonic()
+        wait_until(lambda: cluster.read_metric(5, "history_complete"), 600)
+        fetched_mb = cluster.read_metric(5, "history_fetched_bytes_total") / 1e6
+        figures["fetch_mb_s"] = fetched_mb / (time.monotonic() - start)
+
+    figures["verify_p99_ms"] = cluster.measure_p99_ms(0.02, 4, verify_copy)
+    cluster.restart_with_empty_disk(5)
+    figures["fetch_p99_ms"] = cluster.measure_p99_ms(0.02, 6, fetch_history)
+    cluster.wait_until_ready()
+    cluster.run_command("configuration propose --remove 6 --max-faulty 1 --output change.json")
+    for operator_id in range(5):
+        cluster.run_command(f"configuration sign --key operators/{operator_id}.key change.json")
+    submit = "configuration submit --timeout 60s change.json"
+    figures["removal_s"] = measure_seconds(lambda: cluster.run_command(submit))
+    for node_id in NODE_IDS:
+        cluster.stop_node(node_id)
+    export = "recovery export --cluster-dir . --node 0 --output 0.report"
+    return figures | {"export_s": measure_seconds(lambda: cluster.run_command(export))}
+
+
+def main() -> None:
+    build, *scenarios = sys.argv[1:]
+    for scenario in scenarios:
+        kind, argument = scenario.split(":")
+        options = VARIANTS.get(argument, [])
+        options = [*options, f"--payload-mb={10 if argument in VARIANTS else argument}"]
+        with start_cluster(Path(build).resolve(), options, kind == "archive") as cluster:
+            if kind == "start":
+                figures = measure_start(cluster)
+            elif kind == "peak":
+                cluster.run_command("configuration fetch")
+                figures = {"p99_ms": cluster.measure_p99_ms(1, 8)}
+                figures["mib"] = max(map(cluster.read_peak_mib, NODE_IDS))
+            else:
+                figures = measure_history(cluster, kind == "archive")
+        print(scenario, *(f"{name}={value:.4g}" for name, value in figures.items()), flush=True)
+
+
+if __name__ == "__main__":
+    main()
