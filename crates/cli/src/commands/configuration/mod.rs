@@ -248,6 +248,13 @@ async fn submit_change(
         }
     }
     result?;
+    let listed_ids = Vec::from_iter(next.configuration.iter_all_nodes().map(|node| node.id));
+    let old_ids = proposal.committee().configuration().iter_all_nodes().map(|node| node.id);
+    for node_id in old_ids.filter(|id| !listed_ids.contains(id)) {
+        print_progress(format_args!(
+            "keep the data of node {node_id} until `nuvale wipe --key` erases it: only that reads the other copies in full"
+        ));
+    }
     let size = epochs.get_committee(next.epoch)?.genesis_block().checkpoint.size;
     print_line(format_args!("epoch {} started at position {size}", next.epoch))
 }
