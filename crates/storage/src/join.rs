@@ -93,6 +93,8 @@ pub(crate) fn open_stores(
             target,
             durable_counts,
             record_count,
+            durable_count: 0,
+            queued_commits: Vec::new(),
         });
         part = next_part;
     }
@@ -183,6 +185,9 @@ pub struct HistoryWriter {
     target: SnapshotId,
     durable_counts: Receiver<Result<u64, StorageError>>,
     record_count: u64,
+    durable_count: u64,
+    /// Appended, and not yet readable.
+    queued_commits: Vec<Commit>,
 }
 
 impl HistoryWriter {
@@ -231,6 +236,7 @@ impl HistoryWriter {
     /// Seals the last segment of the complete history, so that an archive gets every block, and ends the
     /// threads that write the part.
     pub fn seal(&mut self) -> Result<(), StorageError> {
+        self.flush_commits()?;
         let end = self.store.log.seal_segment();
         while self.store.ledger.get_log_end() < end {
             self.receive_durable_count()?;
@@ -251,17 +257,38 @@ impl HistoryWriter {
 
     /// Returns once `commits` are durable and readable. An error is fatal (R5).
     pub fn append_commits(&mut self, commits: &[Commit]) -> Result<(), StorageError> {
-        self.append_records(commits.iter().flat_map(Commit::iter_records).collect())?;
-        commits.iter().try_for_each(|commit| self.store.ledger_writer.apply_commit(commit))
+        self.queue_commits(commits.to_vec())?;
+        self.flush_commits()
+    }
+
+    /// Starts to write `commits`, and returns once those of the previous call are durable and readable. The
+    /// caller's work on the next ones then overlaps this write.
+    pub fn queue_commits(&mut self, commits: Vec<Commit>) -> Result<(), StorageError> {
+        let (previous_count, records) =
+            (self.record_count, Vec::from_iter(commits.iter().flat_map(Commit::iter_records)));
+        self.record_count += records.len() as u64;
+        self.store.log.append(records);
+        self.wait_for_records(previous_count)?;
+        let previous = std::mem::replace(&mut self.queued_commits, commits);
+        previous.iter().try_for_each(|commit| self.store.ledger_writer.apply_commit(commit))
+    }
+
+    /// Returns once all queued commits are durable and readable.
+    pub fn flush_commits(&mut self) -> Result<(), StorageError> {
+        if self.queued_commits.is_empty() { Ok(()) } else { self.queue_commits(Vec::new()) }
     }
 
     /// Returns once `records` are durable.
     fn append_records(&mut self, records: Vec<LogRecord>) -> Result<(), StorageError> {
-        let mut durable_count = self.record_count;
+        self.flush_commits()?;
         self.record_count += records.len() as u64;
         self.store.log.append(records);
-        while durable_count < self.record_count {
-            durable_count = self.receive_durable_count()?;
+        self.wait_for_records(self.record_count)
+    }
+
+    fn wait_for_records(&mut self, record_count: u64) -> Result<(), StorageError> {
+        while self.durable_count < record_count {
+            self.durable_count = self.receive_durable_count()?;
         }
         Ok(())
     }

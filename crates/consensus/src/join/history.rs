@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use nuvale_execution::{
-    Commit, CommittedState, ExecutedBlock, LogRecord, Recovered, Replay, SnapshotId,
-};
+use nuvale_execution::{Commit, CommittedState, ExecutedBlock, Recovered, Replay, SnapshotId};
 use nuvale_types::{BlockRef, Epoch, Header, Height, NodeId, VerifyError};
 
 use super::JoinRequest;
@@ -82,20 +80,13 @@ impl HistoryFetcher {
         while !self.is_complete()
             && let Some(FetchedCommit { blocks, certificate }) = self.blocks.poll_commit()
         {
-            let certificate = LogRecord::Certificate(certificate.as_shared().clone());
-            for record in blocks.into_iter().map(LogRecord::Block).chain([certificate]) {
-                match self.replay.push_record(record) {
-                    Ok(None) => {}
-                    Ok(Some(commit)) => {
-                        self.apply_commit(&commit)?;
-                        commits.push(commit);
-                    }
-                    Err(error) => {
-                        tracing::error!(%error, "a committed block of the history is invalid");
-                        return Err(FalseSnapshotError(self.target));
-                    }
-                }
-            }
+            let commit =
+                self.replay.push_certified_blocks(blocks, certificate).map_err(|error| {
+                    tracing::error!(%error, "a committed block of the history is invalid");
+                    FalseSnapshotError(self.target)
+                })?;
+            self.apply_commit(&commit)?;
+            commits.push(commit);
         }
         Ok(commits)
     }

@@ -144,6 +144,17 @@ impl Replay {
         self.commit(certificate?).map(Some)
     }
 
+    /// Like [`Replay::push_record`] for `blocks`, which continue the tip, and then for `certificate`, which commits
+    /// the last of them. It verifies no signature.
+    pub fn push_certified_blocks(
+        &mut self,
+        blocks: Vec<Arc<FullBlock>>,
+        certificate: VerifiedCertificate,
+    ) -> Result<Commit, VerifyError> {
+        blocks.into_iter().for_each(|block| drop(self.push_block(block)));
+        self.commit(certificate)
+    }
+
     /// Returns the unverified certificate that `record` completes, with the height that it claims,
     /// unless that is committed already.
     fn insert_record(

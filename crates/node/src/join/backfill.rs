@@ -92,6 +92,9 @@ impl Backfill {
         }
         while !fetches.is_empty() {
             let lost = self.ledger.get_lost_ranges();
+            if !lost.get_blocks().is_empty() {
+                fetches.iter_mut().try_for_each(|fetch| fetch.writer.flush_commits())?;
+            }
             if self.insert_parts(&fetches, &lost)? {
                 tracing::info!("restarting to fetch the history after a signed loss");
                 self.needs_restart.store(true, Ordering::SeqCst);
@@ -108,9 +111,12 @@ impl Backfill {
             // A fetcher ignores a page that it has not requested.
             let pages = std::iter::repeat_n(page, fetches.len());
             for (mut fetch, page) in std::mem::take(&mut fetches).into_iter().zip(pages) {
-                if page.map_or(Ok(true), |page| self.store_page(&mut fetch, page))?
-                    && self.store_boundary_blocks(&mut fetch, &lost)?
-                {
+                let is_open = page.map_or(Ok(true), |page| self.store_page(&mut fetch, page))?;
+                // The decisions on a loss need the writer's state to be the fetcher's.
+                if !is_open || !self.client.has_reply() || !lost.get_blocks().is_empty() {
+                    fetch.writer.flush_commits()?;
+                }
+                if is_open && self.store_boundary_blocks(&mut fetch, &lost)? {
                     fetches.push(fetch);
                 }
             }
@@ -193,8 +199,8 @@ impl Backfill {
             return Ok(false);
         }
         let commits = result?;
-        fetch.writer.append_commits(&commits)?;
         commits.iter().try_for_each(|commit| self.record_progress(fetch, &commit.blocks))?;
+        fetch.writer.queue_commits(commits)?;
         if fetch.fetcher.is_complete() {
             fetch.writer.seal()?;
         }

@@ -76,6 +76,10 @@ impl JoinClient {
         self.peers.send_frame(peer, Channel::CatchUp, Frame::JoinRequest(encode(&request).into()));
     }
 
+    pub fn has_reply(&self) -> bool {
+        !self.replies.is_empty()
+    }
+
     /// Returns `None` after a short timeout, so that the caller can run its timers.
     pub fn wait_for_reply(&self) -> Option<ReceivedReply> {
         self.replies.recv_timeout(REPLY_POLL_INTERVAL).ok().map(|(reply, _permit)| reply)
@@ -169,7 +173,7 @@ impl JoinHandler for Arc<JoinService> {
         }
     }
 
-    fn queue_reply(&self, sender: NodeId, host_key: PublicKey, reply: JoinReply) {
+    fn queue_reply(&self, sender: NodeId, host_key: PublicKey, mut reply: JoinReply) {
         let queue = match reply {
             JoinReply::Repair { .. } => &self.repair_replies,
             JoinReply::LossDigests(_) | JoinReply::Loss { .. } => &self.loss_replies,
@@ -177,6 +181,10 @@ impl JoinHandler for Arc<JoinService> {
             JoinReply::Snapshot(_) => &self.snapshot_replies,
         };
         if let Some(permit) = queue.permits.try_acquire_permit(sender) {
+            // Hashing limits a transfer, and this is one of several threads. The fetcher finds an error again.
+            if let JoinReply::History { page, .. } = &mut reply {
+                page.decode_batches().ok();
+            }
             // This fails once the node has nothing more to fetch.
             queue.sender.send((ReceivedReply { sender, host_key, reply }, permit)).ok();
         }
