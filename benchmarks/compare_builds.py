@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import re
 import shutil
 import statistics
 import subprocess
@@ -10,12 +11,16 @@ import sys
 import tempfile
 import time
 import tomllib
+import urllib.request
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
+
+STAGE_PATTERN = re.compile(r'nuvale_stage_duration_seconds_(sum|count)\{stage="(\w+)"\} (\S+)')
 
 
 @dataclass
@@ -35,9 +40,11 @@ class Workload:
     def get_name(self) -> str:
         return f"{Path(self.path).stem}-x{self.rate_scale:g}"
 
+    def read_phases(self) -> list[dict[str, Any]]:
+        return list(tomllib.loads(Path(self.path).read_text("utf-8-sig"))["phases"])
+
     def read_duration_s(self) -> float:
-        phases = tomllib.loads(Path(self.path).read_text("utf-8-sig"))["phases"]
-        return float(sum(phase["duration_s"] for phase in phases))
+        return float(sum(phase["duration_s"] for phase in self.read_phases()))
 
 
 @dataclass
@@ -96,6 +103,15 @@ def prepare_ledgers(plan: Plan, options: argparse.Namespace) -> None:
     print(f"the series takes {max(run.end_s for run in plan.iter_runs()):.0f} s")
 
 
+def fetch_stage_metrics(directory: str, node_id: int) -> str:
+    """Returns the lines of a local node's stage histograms, or nothing if it does not answer."""
+    node = tomllib.loads(Path(directory, "cluster.toml").read_text())["nodes"][node_id]
+    url = f"http://127.0.0.1:{int(node['peer_address'].rpartition(':')[2]) + 2}/metrics"
+    with suppress(OSError), urllib.request.urlopen(url, timeout=0.2) as response:
+        return "\n".join(it[0] for it in STAGE_PATTERN.finditer(response.read().decode()))
+    return ""
+
+
 def execute_run(plan: Plan, run: Run, options: argparse.Namespace) -> None:
     """Runs this host's nodes and generators on a copy of the variant's empty ledger."""
     with ExitStack() as resources:
@@ -113,10 +129,14 @@ def execute_run(plan: Plan, run: Run, options: argparse.Namespace) -> None:
             return max(0.0, float(options.start_at) + offset_s - time.time())
 
         time.sleep(compute_delay_s(run.start_s))
-        for node_id in plan.list_node_ids():
-            host = plan.node_hosts[node_id % len(plan.node_hosts)]
-            if host == options.host and node_id not in run.variant.stopped_nodes:
-                start_command("node", f"--node={node_id}")
+        node_ids = [
+            node_id
+            for node_id in plan.list_node_ids()
+            if plan.node_hosts[node_id % len(plan.node_hosts)] == options.host
+            and node_id not in run.variant.stopped_nodes
+        ]
+        for node_id in node_ids:
+            start_command("node", f"--node={node_id}")
         time.sleep(compute_delay_s(run.start_s + plan.start_s / 3))
         generators = [
             start_command(
@@ -131,6 +151,12 @@ def execute_run(plan: Plan, run: Run, options: argparse.Namespace) -> None:
             for index, host in enumerate(plan.generator_hosts)
             if host == options.host
         ]
+        durations_s = [0, *(phase["duration_s"] for phase in run.workload.read_phases())]
+        for index, offset_s in enumerate(accumulate(durations_s)):
+            time.sleep(compute_delay_s(run.start_s + plan.start_s + offset_s))
+            for node_id in node_ids:
+                path = options.output_dir / f"{run.get_name()}.{node_id}.{index}.stages"
+                path.write_text(fetch_stage_metrics(directory, node_id))
         # Another host's generator may still need this host's nodes.
         time.sleep(compute_delay_s(run.end_s - plan.stop_s / 3))
         for generator in generators:
@@ -148,15 +174,29 @@ def execute_series(plan: Plan, options: argparse.Namespace) -> None:
         execute_run(plan, run, options)
 
 
-def merge_reports(plan: Plan, run: Run, directories: list[Path]) -> dict[str, Any] | None:
-    """Returns the run's `total`, unless a generator wrote no report."""
+def merge_reports(plan: Plan, run: Run, directories: list[Path]) -> list[dict[str, Any]]:
+    """Returns the run's phases, or none if a generator wrote no report."""
     paths = [path for it in directories for path in it.glob(f"{run.get_name()}.*.json")]
-    if len(paths) != len(plan.generator_hosts):
-        return None
+    if sum(path.stat().st_size > 0 for path in paths) != len(plan.generator_hosts):
+        return []
     with tempfile.NamedTemporaryFile() as merged:
         command = [run.variant.executable, "bench-merge", f"--json={merged.name}", *map(str, paths)]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        return dict(json.loads(Path(merged.name).read_text())["total"])
+        return list(json.loads(Path(merged.name).read_text())["phases"])
+
+
+def compute_stage_means_ms(run: Run, phase_index: int, directories: list[Path]) -> dict[str, float]:
+    """The mean duration of each stage in one phase, over the nodes that answered at both ends."""
+    totals: dict[str, dict[str, float]] = {"sum": defaultdict(float), "count": defaultdict(float)}
+    pattern = f"{run.get_name()}.*.{phase_index}.stages"
+    for start_path in (path for it in directories for path in it.glob(pattern)):
+        end_path = start_path.with_suffix("").with_suffix(f".{phase_index + 1}.stages")
+        texts = [path.read_text() if path.exists() else "" for path in (start_path, end_path)]
+        for sign, text in zip((-1, 1), texts if all(texts) else ("", ""), strict=True):
+            for kind, stage, value in STAGE_PATTERN.findall(text):
+                totals[kind][stage] += sign * float(value)
+    counts = totals["count"].items()
+    return {stage: 1000 * totals["sum"][stage] / count for stage, count in counts if count}
 
 
 def format_values(values: list[float], digit_count: int) -> str:
@@ -167,15 +207,26 @@ def format_values(values: list[float], digit_count: int) -> str:
     return "none"
 
 
+def format_stages(runs: list[dict[str, float]]) -> str:
+    """Each stage's median over the runs."""
+    stages = sorted({stage for run in runs for stage in run})
+    medians = (statistics.median(run[stage] for run in runs if stage in run) for stage in stages)
+    return ", ".join(f"{stage} {median:.1f}" for stage, median in zip(stages, medians, strict=True))
+
+
 def print_report(plan: Plan, options: argparse.Namespace) -> None:
     totals: dict[tuple[str, str], dict[int, dict[str, Any]]] = defaultdict(dict)
     for run in plan.iter_runs():
-        rounds = totals[run.workload.get_name(), run.variant.name]
-        if total := merge_reports(plan, run, options.output_dirs):
-            rounds[run.round_index] = total
-    print("| Workload | Variant | Runs | p50 (ms) | p99 (ms) | p50 ratio | Failed appends |")
-    print("|---" * 7 + "|")
-    for (workload_name, variant_name), rounds in totals.items():
+        merged = merge_reports(plan, run, options.output_dirs)
+        for index, phase in enumerate(run.workload.read_phases()):
+            if not phase.get("warmup"):
+                rounds = totals[f"{run.workload.get_name()} {phase['name']}", run.variant.name]
+                if merged:
+                    stages = compute_stage_means_ms(run, index, options.output_dirs)
+                    rounds[run.round_index] = merged[index] | {"stages": stages}
+    print("| Phase | Variant | Runs | p50 (ms) | p99 (ms) | p50 ratio | Failed | Stages (ms) |")
+    print("|---" * 8 + "|")
+    for (workload_name, variant_name), rounds in sorted(totals.items(), key=lambda it: it[0][0]):
         baseline = totals[workload_name, plan.variants[0].name]
         ratios = [rounds[it]["p50_ms"] / baseline[it]["p50_ms"] for it in rounds if it in baseline]
         cells = [
@@ -186,6 +237,7 @@ def print_report(plan: Plan, options: argparse.Namespace) -> None:
             ),
             format_values(ratios, 2),
             str(sum(it["failed_count"] for it in rounds.values())),
+            format_stages([it["stages"] for it in rounds.values()]),
         ]
         print(f"| {' | '.join(cells)} |")
 
