@@ -39,6 +39,8 @@ class Epoch:
         node_count, quorum = len(self.configuration["nodes"]), self.get_quorum()
         if self.configuration["commit_rule"] == "enclave-only":
             return node_count // 2 + 1
+        if self.configuration["format_version"] >= 2:
+            return quorum
         return max(quorum, node_count + int(self.configuration["max_faulty"]) - (quorum + 1) // 2)
 
     def get_operator_quorum(self) -> int:

@@ -1,8 +1,8 @@
-//! Rule V4 with 7 nodes, whose quorum is 5.
+//! Rule V4 with 7 nodes, whose quorum is 5, and without an echo round.
 
 use nuvale_consensus::{BlockKey, ReportedChain, Selection, select_base};
-use nuvale_types::fixtures::build_committee;
-use nuvale_types::{Digest, Height, NodeId, View};
+use nuvale_types::fixtures::build_committee_with_version;
+use nuvale_types::{Digest, FormatVersion, Height, NodeId, View};
 
 /// The leader of every view.
 const LEADER: u16 = 0;
@@ -19,9 +19,11 @@ fn select_from(reports: [(u16, u64, &str); 5]) -> Selection {
         view: View(view),
         blocks: names.split(' ').map(parse_block).collect(),
     });
-    select_base(&chains.each_ref(), build_committee(7, 1).get_min_report_count(), |_| {
-        NodeId(LEADER)
-    })
+    select_base(
+        &chains.each_ref(),
+        build_committee_with_version(7, 1, FormatVersion::V1).get_min_report_count(),
+        |_| NodeId(LEADER),
+    )
 }
 
 #[track_caller]

@@ -63,7 +63,10 @@ fn read_page(file: &impl FileExt, page: &mut [u8], offset: u64) -> io::Result<()
 mod tests {
     use std::ops::Range;
 
-    use nuvale_types::{Digest, View};
+    use nuvale_types::limits::MAX_LOCK_SIGNATURES;
+    use nuvale_types::{
+        BlockId, Digest, Height, Lock, LockKind, NodeId, NodeSignature, Signature, View,
+    };
 
     use super::*;
     use crate::Counter;
@@ -110,5 +113,59 @@ mod tests {
         for start in [0, SLOTS_START, SLOTS_START + SLOT_BYTES] {
             assert_eq!(read_view(start, SLOT_BYTES, Errno::IO), None, "start is {start}");
         }
+    }
+
+    fn build_locked_counter(view: u64, signature_count: usize) -> Counter {
+        let block = BlockId { view: View(view), height: Height(1), digest: Digest::ZERO };
+        let signed = NodeSignature { node_id: NodeId(1), signature: Signature([7; 64]) };
+        let lock =
+            Lock { block, kind: LockKind::Echoes, signatures: vec![signed; signature_count] };
+        Counter { view: View(view), lock: Some(lock.into()), ..Counter::default() }
+    }
+
+    #[test]
+    fn a_lock_of_any_size_survives_a_restart_and_the_loss_of_any_page() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, owner) = (
+            directory.path().join(FILE_NAME),
+            Owner { key: Digest::ZERO, ledger_id: Digest::ZERO },
+        );
+        for (view, signature_count) in (1..).zip([5, 53, 54, MAX_LOCK_SIGNATURES, 67, 5]) {
+            let expected = build_locked_counter(view, signature_count);
+            let mut file = CounterFile::open(directory.path()).unwrap();
+            file.write_slot((expected.clone(), owner)).unwrap();
+            let mut bytes = read_pages(&File::open(&path).unwrap()).unwrap();
+            for start in (SLOTS_START..bytes.len()).step_by(PAGE_BYTES) {
+                bytes[start + 100] ^= 1;
+                assert_eq!(
+                    Content::decode(&bytes).unwrap().newest.counter,
+                    expected,
+                    "start is {start}"
+                );
+                bytes[start + 100] ^= 1;
+            }
+        }
+    }
+
+    #[test]
+    fn a_torn_lock_leaves_the_previous_counter_and_an_unreadable_long_slot_loses_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, owner) = (
+            directory.path().join(FILE_NAME),
+            Owner { key: Digest::ZERO, ledger_id: Digest::ZERO },
+        );
+        let mut file = CounterFile::open(directory.path()).unwrap();
+        let counters =
+            [(1, 5), (2, 67), (3, 67)].map(|(view, count)| build_locked_counter(view, count));
+        counters.iter().for_each(|counter| file.write_slot((counter.clone(), owner)).unwrap());
+        let mut bytes = read_pages(&File::open(&path).unwrap()).unwrap();
+        let slot = Layout::LONG.get_slot_range(Content::decode(&bytes).unwrap().newest_slot_index);
+        for start in
+            slot.clone().step_by(Layout::LONG.copy_bytes).chain([Layout::LONG.mirror_start])
+        {
+            bytes[start + PAGE_BYTES..][..PAGE_BYTES].fill(0);
+        }
+        assert_eq!(Content::decode(&bytes).unwrap().newest.counter, counters[1]);
+        read_pages(&FaultyFile(File::open(&path).unwrap(), slot, Errno::IO)).unwrap_err();
     }
 }

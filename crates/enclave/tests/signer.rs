@@ -1,10 +1,11 @@
-//! Rules E1 to E6.
+//! Rules E1 to E6, and E9.
 
 use nuvale_enclave::{Counter, Refusal, Request, Response, Signer};
 use nuvale_types::fixtures::derive_enclave_key;
+use nuvale_types::limits::MAX_LOCK_SIGNATURES;
 use nuvale_types::{
-    BlockRef, Checkpoint, Digest, Epoch, FormatVersion, Header, Height, LedgerId, NodeId,
-    Statement, View,
+    BlockRef, Checkpoint, Digest, Epoch, FormatVersion, Header, Height, LedgerId, Lock, LockKind,
+    NodeId, NodeSignature, Signature, Statement, View,
 };
 
 const LEDGER_ID: LedgerId = Digest([1; 32]);
@@ -222,4 +223,54 @@ fn e6_the_test_switch_exists_only_on_a_test_ledger() {
     let mut test_signer = Signer::new(key.clone(), LEDGER_ID, true, None);
     assert_eq!(test_signer.handle_request(&request), Response::Signature(key.sign(b"any")));
     assert_refused(&mut create_signer(), request, Refusal::NotTestLedger);
+}
+
+fn request_echo(header: Header) -> Request {
+    Request::Echo { headers: vec![header], echo_count: 1 }
+}
+
+#[test]
+fn e1_the_echoes_and_proposals_of_a_view_form_one_chain() {
+    let (mut signer, first) = (create_signer(), build_first_header(1));
+    let (second, third) = (build_child(first), build_child(build_child(first)));
+    assert_signed(&mut signer, request_echo(first));
+    for header in [build_sibling(first), third] {
+        assert_refused(&mut signer, request_echo(header), Refusal::NotOneChain);
+        assert_refused(&mut signer, request_proposal(header), Refusal::NotOneChain);
+    }
+    for last in [build_child(build_sibling(second)), Header { view: View(2), ..third }] {
+        let request = Request::Echo { headers: vec![second, last], echo_count: 2 };
+        assert_refused(&mut signer, request, Refusal::NotOneChain);
+    }
+    let request = Request::Echo { headers: vec![second, third], echo_count: 1 };
+    assert_eq!(assert_signed(&mut signer, request), [Statement::Proposal(third.compute_id())]);
+}
+
+#[test]
+fn e4_a_restarted_enclave_echoes_only_in_a_later_view_and_may_vote_for_another_chain() {
+    let (mut signer, first) = (create_signer(), build_first_header(1));
+    assert_signed(&mut signer, request_echo(first));
+    let mut signer = restart_signer(&signer);
+    for header in [first, build_sibling(first), build_child(first)] {
+        assert_refused(&mut signer, request_echo(header), Refusal::RestartedInView);
+    }
+    assert_signed(&mut signer, request_vote(build_sibling(first)));
+    assert_signed(&mut signer, request_echo(build_first_header(2)));
+}
+
+#[test]
+fn e9_the_lock_stays_with_the_last_vote_until_the_epoch_ends() {
+    let (mut signer, first) = (create_signer(), build_first_header(1));
+    let request_locked_vote = |signature_count| {
+        let signatures =
+            vec![NodeSignature { node_id: NodeId(0), signature: Signature::ZERO }; signature_count];
+        let lock = Lock { block: first.compute_id(), kind: LockKind::Echoes, signatures };
+        Request::Vote { headers: vec![first], vote_count: 1, lock: Some(lock.into()) }
+    };
+    assert_refused(&mut signer, request_locked_vote(MAX_LOCK_SIGNATURES + 1), Refusal::LockTooLong);
+    assert_signed(&mut signer, request_locked_vote(MAX_LOCK_SIGNATURES));
+    assert_signed(&mut signer, request_report(2));
+    assert_eq!(signer.counter().lock.as_ref().map(|lock| lock.block), Some(first.compute_id()));
+    assert_signed(&mut signer, Request::Report { epoch: Epoch(1), view: View(1) });
+    assert_eq!(signer.counter().lock, None);
 }

@@ -54,24 +54,32 @@ fn replay_log(records: &[LogRecord]) -> Result<Recovered, VerifyError> {
 }
 
 #[test]
-fn justifications_alone_commit_all_but_the_last_two_blocks() {
-    let commits = commit_blocks(&mut start_chain(), 5, "a");
-    let recovered = replay_log(&commits.iter().map(log_block).collect::<Vec<_>>()).unwrap();
-    assert_eq!(recovered.state.tip(), commits[2].certificate.committed_block());
-    assert_eq!(recovered.state.certificate().unwrap().path(), CommitPath::TwoRounds);
-    let uncommitted = [3, 4].map(|index| commits[index].blocks[0].full_block.clone());
-    assert_eq!(recovered.uncommitted_blocks, uncommitted);
+fn justifications_alone_commit_all_but_one_block_per_round() {
+    for (version, tip_index, path) in [(1, 2, CommitPath::TwoRounds), (2, 3, CommitPath::OneRound)]
+    {
+        let mut chain =
+            ChainBuilder::new(build_committee_with_version(7, 1, FormatVersion(version)));
+        let (genesis, commits) = (chain.state.clone(), commit_blocks(&mut chain, 5, "a"));
+        let recovered =
+            replay_from(genesis, &Vec::from_iter(commits.iter().map(log_block))).unwrap();
+        assert_eq!(recovered.state.tip(), commits[tip_index].certificate.committed_block());
+        assert_eq!(recovered.state.certificate().unwrap().path(), path);
+        let uncommitted = commits[tip_index + 1..].iter().map(|it| it.blocks[0].full_block.clone());
+        assert_eq!(recovered.uncommitted_blocks, Vec::from_iter(uncommitted));
+    }
 }
 
 #[test]
 fn a_certificate_selects_one_branch_of_a_fork() {
-    let mut chain = start_chain();
+    // In a later version, the justification of each branch's second block would commit its first.
+    let mut chain = ChainBuilder::new(build_committee_with_version(7, 1, FormatVersion::V1));
+    let genesis = chain.state.clone();
     let mut records = log_commits(&commit_blocks(&mut chain, 1, "shared"));
     let discarded = commit_blocks(&mut chain.clone(), 2, "discarded");
     let kept = commit_blocks(&mut chain, 2, "kept");
     records.extend([&discarded[0], &kept[0], &discarded[1], &kept[1]].map(log_block));
     records.extend([log_certificate(&kept[1]), log_certificate(&kept[0])]);
-    let recovered = replay_log(&records).unwrap();
+    let recovered = replay_from(genesis, &records).unwrap();
     assert_eq!(recovered.state.encode(), chain.state.encode());
     assert_eq!((recovered.recent_blocks.len(), recovered.uncommitted_blocks.len()), (5, 0));
 }

@@ -62,7 +62,7 @@ fn each_rule_refuses_its_violation() {
 
 #[test]
 fn only_a_certified_block_may_have_an_unknown_parent() {
-    let full = Branch::new(build_committee(7, 1)).add_entries(&["a", "b", "c"]);
+    let full = Branch::new(build_committee(7, 1)).add_entries(&["a", "b"]);
     let state = full.replay_log().state;
     let block = full.blocks[1].full_block.clone();
     let validate = |is_certified| {

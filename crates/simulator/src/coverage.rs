@@ -46,6 +46,8 @@ impl Coverage {
                 "vote: linking headers"
             }
             Output::Send(_, envelope) => match &envelope.message {
+                Message::Echoes(_) => "sent: Echoes",
+                Message::Lock(_) => "sent: Lock",
                 Message::NewView { .. } => "sent: NewView",
                 Message::Timeouts(timeouts) if timeouts.len() > 1 => "sent: forwarded Timeouts",
                 Message::FetchBlocks { .. } => "sent: FetchBlocks",

@@ -64,9 +64,9 @@ impl FormatVersion {
         self == Self::V1
     }
 
-    /// S4, S8: whether `quorum` votes commit a header's own checkpoint. No version has this rule yet.
+    /// S4, S8: whether `quorum` votes commit a header's own checkpoint.
     pub fn commits_in_one_round(self) -> bool {
-        false
+        self >= Self::V2
     }
 }
 

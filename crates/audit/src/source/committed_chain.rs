@@ -43,7 +43,12 @@ impl CommitTracker {
         }
         self.headers.insert(((epoch, header.height), header.compute_digest()), header);
         let certified = self.headers.get(&((epoch, prepared.height), prepared.digest))?;
-        (certified.view == header.view).then_some(LoggedCommit { epoch, block: certified.prepared })
+        let block = if header.format_version.commits_in_one_round() {
+            prepared
+        } else {
+            certified.prepared
+        };
+        (certified.view == header.view).then_some(LoggedCommit { epoch, block })
     }
 
     fn find_ancestor(&self, commit: LoggedCommit, height: Height) -> Option<Digest> {

@@ -4,6 +4,8 @@ use nuvale_audit::FindingKind::{Fork, Invalid, Truncated};
 use nuvale_audit::{Audit, AuditError, DirectorySource, Report, ResumeStates, Source};
 use nuvale_execution::LostRange;
 use nuvale_types::Epoch;
+use nuvale_types::FormatVersion;
+use nuvale_types::fixtures::build_committee_with_version;
 
 use crate::harness::{
     Chain, DataDirectory, ENTRIES_PER_BLOCK, build_genesis, edit_block, expect_checkpoint,
@@ -58,7 +60,9 @@ fn a_resumed_audit_compares_a_shorter_archived_copy() {
 
 #[test]
 fn an_archive_that_ends_with_the_certificate_of_a_later_block_resumes_its_own_audit() {
-    let chain = Chain::with_blocks(build_genesis(), 20).replace_votes(19, &[0, 1, 2, 3, 4]);
+    // Only in this version does a certificate commit an ancestor of its header.
+    let genesis = build_committee_with_version(7, 4, FormatVersion::V1);
+    let chain = Chain::with_blocks(genesis, 20).replace_votes(19, &[0, 1, 2, 3, 4]);
     let mut records = chain.build_records();
     records.remove(records.len() - 2);
     let root = tempfile::tempdir().unwrap();
@@ -69,7 +73,7 @@ fn an_archive_that_ends_with_the_certificate_of_a_later_block_resumes_its_own_au
     );
     let url = format!("file://{}", root.path().display());
     let copy = DirectorySource::open_archive(&url, chain.genesis.ledger_id()).unwrap().remove(0);
-    let prepare_audit = || Audit::new(build_genesis(), vec![Source::Directory(copy.clone())]);
+    let prepare_audit = || Audit::new(chain.genesis.clone(), vec![Source::Directory(copy.clone())]);
     let earlier = run_audit(prepare_audit()).outcome.unwrap();
     let expected = earlier.totals.checkpoint;
     let report = run_audit(Audit { earlier: Some(earlier), ..prepare_audit() });

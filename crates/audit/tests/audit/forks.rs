@@ -60,7 +60,7 @@ fn two_copies_name_all_three_broken_enclaves_and_no_other() {
 fn one_late_receipt_names_the_three_broken_enclaves() {
     let [left, right] = fork_with_three_enclaves(1200);
     let index = FORK_HEIGHT + 1100;
-    let report = compare_receipt(&left, &right, index + 1);
+    let report = compare_receipt(&left, &right, index);
     let finding = expect_finding(report, Fork, index as u64 * ENTRIES_PER_BLOCK);
     assert_eq!(list_named_nodes(&finding, EvidenceKind::ConflictingVotes), [1, 2, 3]);
 }

@@ -138,7 +138,7 @@ fn a_certificate_with_a_wrong_vote_or_too_few_votes() {
             votes[5].signature = votes[0].signature;
             votes.truncate(vote_count);
         });
-        expect_finding(report, Invalid, (BLOCK_COUNT as u64 - 2) * ENTRIES_PER_BLOCK);
+        expect_finding(report, Invalid, (BLOCK_COUNT as u64 - 1) * ENTRIES_PER_BLOCK);
     }
 }
 

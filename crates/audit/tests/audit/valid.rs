@@ -44,8 +44,8 @@ fn a_discarded_block_and_an_uncertified_tail_are_left_out() {
     records.insert(5, LogRecord::Block(discarded.commits[5].blocks[0].full_block.clone()));
     records.pop();
     let report = DataDirectory::write(&chain.genesis, records).run_audit();
-    expect_checkpoint(&report, chain.commits[7].certificate.checkpoint());
-    assert_eq!(report.copies[0].uncertified_entry_count, 2 * ENTRIES_PER_BLOCK);
+    expect_checkpoint(&report, chain.commits[8].certificate.checkpoint());
+    assert_eq!(report.copies[0].uncertified_entry_count, ENTRIES_PER_BLOCK);
     assert!(report.may_be_incomplete());
 }
 
@@ -69,7 +69,7 @@ fn a_torn_last_write_is_noted() {
     let directory = chain.write_directory();
     directory.flip_bit(&chain.commits[4].certificate.votes[0].signature.0);
     let report = directory.run_audit();
-    expect_checkpoint(&report, chain.commits[2].certificate.checkpoint());
+    expect_checkpoint(&report, chain.commits[3].certificate.checkpoint());
     assert!(report.copies[0].has_torn_tail && report.may_be_incomplete());
 }
 

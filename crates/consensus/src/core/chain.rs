@@ -147,12 +147,12 @@ impl Chain {
         self.pending.get_blocks().get(&key)
     }
 
-    /// A pending child of `parent` in the same view.
-    pub fn find_pending_child(&self, parent: BlockId) -> Option<&PendingBlock> {
-        let height = parent.height.next();
+    /// A pending child of `parent` in `view`.
+    pub fn find_pending_child(&self, parent: BlockKey, view: View) -> Option<&PendingBlock> {
+        let height = parent.0.next();
         let keys = (height, Digest::ZERO)..=(height, Digest([u8::MAX; 32]));
         let mut blocks = self.pending.get_blocks().range(keys).map(|(_, pending)| pending);
-        blocks.find(|it| (it.id.view, it.block.header.parent) == (parent.view, parent.digest))
+        blocks.find(|it| (it.id.view, it.block.header.parent) == (view, parent.1))
     }
 
     /// `key` and its ancestors as far as they are pending, highest first, and the block below them.

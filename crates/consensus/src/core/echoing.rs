@@ -39,8 +39,10 @@ pub(super) struct EchoQueue {
 }
 
 impl EchoQueue {
-    pub fn handle_refusal(&mut self) {
+    /// Returns whether the refused request was for echoes of this view.
+    pub fn handle_refusal(&mut self) -> bool {
         self.has_ended |= !self.requested.is_empty();
+        !std::mem::take(&mut self.requested).is_empty()
     }
 
     fn push_block(&mut self, id: BlockId, block: Arc<Block>) {
@@ -70,8 +72,8 @@ impl Core {
             && !self.view.echo_queue.has_ended
     }
 
-    /// Queues the echo of a validated block of the current view, unless it was queued on arrival. The
-    /// view's first echo takes this path, and so does that of a header whose time is far from the clock.
+    /// Queues the echo of a validated block of the current view, unless it was queued on arrival. It was
+    /// not if this node has missed the view's base, or if the header's time is far from the clock.
     pub(super) fn queue_validated_echo(
         &mut self,
         (id, block): (BlockId, &Arc<Block>),
@@ -87,10 +89,11 @@ impl Core {
         }
     }
 
-    /// Queues the echoes of the proposals that extend the last echo and are not validated yet.
+    /// Queues the echoes of the proposals that extend the last echo or the base, and are not validated yet.
     pub fn queue_pending_echoes(&mut self, clock_ms: u64) {
-        while let Some(tip) = self.view.echo_queue.tip.filter(|_| self.is_echoing())
-            && let Some(child) = self.chain.find_pending_child(tip)
+        while self.is_echoing()
+            && let Some(parent) = self.view.echo_queue.tip.map(get_key).or(self.view.change.base)
+            && let Some(child) = self.chain.find_pending_child(parent, self.view.number)
             && is_near_clock(child.block.header.timestamp_ms, clock_ms)
         {
             self.view.echo_queue.push_block(child.id, child.block.clone());

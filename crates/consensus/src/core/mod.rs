@@ -4,6 +4,8 @@
 
 mod certificates;
 mod chain;
+#[cfg(test)]
+mod echo_tests;
 mod echoing;
 mod leader_change;
 mod locks;

@@ -4,10 +4,12 @@ use nuvale_enclave::{Counter, Request, Response};
 use nuvale_execution::fixtures::{Branch, ChainBuilder};
 use nuvale_execution::{FullBlock, LogRecord};
 use nuvale_types::fixtures::{
-    build_committee, build_configuration, sign_configuration_record, sign_statement,
+    build_committee, build_committee_with_version, build_configuration, collect_signatures,
+    sign_configuration_record, sign_statement,
 };
 use nuvale_types::{
-    Batch, CommitPath, ControlRecord, Digest, Epoch, Height, NodeId, Signature, Statement, View,
+    Batch, BlockId, CommitPath, Committee, ControlRecord, Digest, Epoch, FormatVersion, Height,
+    Lock, LockKind, NodeId, Signature, Statement, View,
 };
 
 use super::{Chain, Core, PendingBlock, Requirement, SigningPermission, ValidatedBlock, get_key};
@@ -16,12 +18,20 @@ use crate::fixtures::*;
 use crate::output::Outbox;
 use crate::{EnclaveChannel, Output, Vote};
 
-const PERMISSION: SigningPermission =
+pub(super) const PERMISSION: SigningPermission =
     SigningPermission { must_declare_loss: false, may_sign: true, may_report: true };
 
 /// A follower at the genesis, and the first block of view 1, which is pending.
 fn receive_first_block(batches: Vec<Arc<Batch>>) -> (Core, Arc<FullBlock>) {
-    let config = build_config(NodeId(0));
+    receive_first_block_in(FormatVersion::LATEST, batches)
+}
+
+fn receive_first_block_in(
+    format_version: FormatVersion,
+    batches: Vec<Arc<Batch>>,
+) -> (Core, Arc<FullBlock>) {
+    let committee = Arc::new(build_committee_with_version(7, 1, format_version));
+    let config = EpochConfig { committee, ..build_config(NodeId(0)) };
     let mut builder = ChainBuilder::new((*config.committee).clone());
     let mut core = Core::new(
         config,
@@ -42,12 +52,19 @@ fn receive_first_block(batches: Vec<Arc<Batch>>) -> (Core, Arc<FullBlock>) {
     (core, full_block)
 }
 
+pub(super) fn build_lock(committee: &Committee, block: BlockId) -> Arc<Lock> {
+    let signatures = collect_signatures(committee, Statement::Proposal(block), 5);
+    Arc::new(Lock { block, kind: LockKind::Echoes, signatures })
+}
+
+/// Also gives `core` the block's lock.
 fn validate_block(
     core: &mut Core,
     block: &FullBlock,
     is_waste_tolerated: bool,
     outbox: &mut Outbox,
 ) -> Option<ValidatedBlock> {
+    core.insert_lock(build_lock(&core.config.committee, block.id), START_TIME).unwrap();
     let find_batch = |digest: &Digest| block.batches.iter().find(|batch| batch.digest() == *digest);
     core.validate_next_block(
         &mut (Height(0), Digest::ZERO),
@@ -108,8 +125,15 @@ fn a_block_that_repeats_a_batch_is_logged_only_where_that_is_tolerated() {
 
 #[test]
 fn an_invalid_vote_does_not_count_toward_a_certificate() {
-    let (mut core, block) = receive_first_block(Vec::new());
-    let paths = [0, 1, 2, 3, 4, 5, 6].map(|index| {
+    use CommitPath::{OneRound, TwoRounds};
+    assert_eq!(list_commit_paths(FormatVersion::V1)[4..], [None, Some(TwoRounds), Some(OneRound)]);
+    assert_eq!(list_commit_paths(FormatVersion::V2)[4..6], [None, Some(OneRound)]);
+}
+
+/// The certificate after each vote, of which the first is invalid.
+fn list_commit_paths(format_version: FormatVersion) -> [Option<CommitPath>; 7] {
+    let (mut core, block) = receive_first_block_in(format_version, Vec::new());
+    [0, 1, 2, 3, 4, 5, 6].map(|index| {
         let signed =
             sign_statement(&core.config.committee, NodeId(index), Statement::Vote(block.id));
         let signature = if index == 0 { Signature::ZERO } else { signed.signature };
@@ -117,8 +141,7 @@ fn an_invalid_vote_does_not_count_toward_a_certificate() {
             Vote { block: block.id, signature, proposal_signature: block.block.proposal_signature };
         core.insert_votes(NodeId(index), &[vote]).unwrap();
         core.form_certificate(block.id).map(|certificate| certificate.path())
-    });
-    assert_eq!(paths[4..], [None, Some(CommitPath::TwoRounds), Some(CommitPath::OneRound)]);
+    })
 }
 
 /// The heights of the blocks of `branch` that node 0 votes for.
@@ -136,6 +159,7 @@ fn list_votes_at(branch: &Branch, get_clock_ms: impl Fn(&FullBlock) -> u64) -> V
     for block in branch.iter_full_blocks() {
         core.validate_carried_block(block.clone(), &mut outbox).unwrap();
         core.queue_vote(&block, START_TIME, get_clock_ms(&block));
+        core.insert_lock(build_lock(&core.config.committee, block.id), START_TIME).unwrap();
     }
     core.set_durable_record_count(branch.blocks.len() as u64);
     core.request_signatures(PERMISSION, &mut outbox);

@@ -177,6 +177,11 @@ impl Pacemaker {
         self.timeouts.handle_timeouts(sender, timeouts, self.view, &self.config, environment)
     }
 
+    /// Whether some voter has timed out for the current view.
+    pub fn has_any_timeout(&self) -> bool {
+        self.timeouts.find_view_with_timeouts(1, self.view).is_some()
+    }
+
     pub fn get_commit_latency(&self) -> Duration {
         self.commit_latency.get_duration()
     }

@@ -255,6 +255,7 @@ impl Replica {
         match event {
             EnclaveEvent::Proposed(id, signature) => self.handle_signed_proposal(id, signature),
             EnclaveEvent::ProposalRefused => self.handle_refused_proposal(),
+            EnclaveEvent::EchoRefused => self.pacemaker.end_view(&mut self.environment),
             EnclaveEvent::Echoed(echoes) => self.send_echoes(echoes),
             EnclaveEvent::Voted { votes, ready_at } => {
                 self.pacemaker.record_vote(ready_at, self.environment.now());

@@ -77,12 +77,27 @@ impl Replica {
         }
     }
 
-    /// The leader repeats a lock whose block stays uncommitted, because a voter may have missed the echoes.
-    pub(super) fn repeat_lock(&mut self) {
-        if self.proposer.is_some() {
-            let lock = self.core.find_uncertified_lock();
-            let certified_height = self.core.chain().get_certified_height();
-            self.repeater.repeat_lock(lock, certified_height, &self.config, &mut self.environment);
+    /// The leader's part in the progress of an echo round.
+    pub(super) fn watch_locks(&mut self) {
+        if self.proposer.is_none() {
+            return;
+        }
+        // A voter may have missed the echoes.
+        let lock = self.core.find_uncertified_lock();
+        let certified_height = self.core.chain().get_certified_height();
+        self.repeater.repeat_lock(lock, certified_height, &self.config, &mut self.environment);
+        // E4: the quorum may need a node whose enclave has restarted, and which echoes only in a later view.
+        // That node resumes only after `rejoin_timeout`. Until the view's first commit, the followers' timers run.
+        let now = self.environment.now();
+        let has_expired = |since| {
+            now >= since + self.config.settings.rejoin_timeout
+                && now >= since + self.pacemaker.get_view_timeout(now)
+        };
+        if self.core.find_lock_wait_start().is_some_and(has_expired)
+            && self.core.has_committed_in_view()
+            && self.pacemaker.has_any_timeout()
+        {
+            self.pacemaker.end_view(&mut self.environment);
         }
     }
 }

@@ -138,8 +138,8 @@ impl Replica {
         self.request_echoes();
         self.pacemaker.measure_writes(self.core.count_writes(), &mut self.environment);
         self.advance_proposer();
-        self.repeat_lock();
         self.check_collector();
+        self.watch_locks();
         match self.advance_catch_up() {
             true => self.defer_fetches(),
             false => self.request_missing_data(),

@@ -19,6 +19,7 @@ pub fn export_log(node_id: u16, logged: &Branch, voted: Option<&Branch>) -> Name
             block: header.compute_id(),
             prepared_height: header.prepared.height,
         }),
+        lock: voted.find_tip_header().map(|header| crate::locks::build_lock(voted, header)),
         ..Counter::default()
     };
     let (value, cause) = build_report(Survivor {
@@ -40,7 +41,7 @@ fn export_intact_log(node_id: u16, log: &Branch) -> Named<SurvivorReport> {
 }
 
 /// Plans a configuration in which every node has new keys.
-fn plan_with_epochs(
+pub fn plan_with_epochs(
     reports: &[Named<SurvivorReport>],
     receipts: &[Named<VerifiedCertificate>],
     known_epochs: EpochChain,
@@ -155,7 +156,7 @@ fn list_outdated_ids(
     reports: &[Named<SurvivorReport>],
     receipts: &[Named<VerifiedCertificate>],
 ) -> Vec<u16> {
-    let epochs = EpochChain::from_committee(build_committee(7, 1));
+    let epochs = reports[0].value.recovered.state.epochs().clone();
     match plan_with_epochs(reports, receipts, epochs, false) {
         Err(Refusal::UnprovedTail(UnprovedTail::TooFewSurvivors { outdated_ids, .. })) => {
             outdated_ids
@@ -166,7 +167,7 @@ fn list_outdated_ids(
 
 #[test]
 fn a_machine_image_is_outdated_without_a_voted_block_unless_it_has_a_later_view() {
-    let (committee, prefix) = (build_committee(7, 1), build_branch(&["first", "prepared"]));
+    let (committee, prefix) = (build_v1_committee(), build_v1_branch(&["first", "prepared"]));
     let voted = prefix.add_entries(&["uncommitted"]).add_pipelined_entry("voted");
     let certificate = build_certificate(&committee, *voted.find_tip_header().unwrap(), 5);
     let receipts =
@@ -195,7 +196,7 @@ fn a_valid_justification_shows_a_machine_image_and_a_forged_one_does_not() {
 fn a_marked_plan_ends_below_an_undecided_fork_and_clients_reject_both_branches_as_lost() {
     let [common, left, right] = [&["a"][..], &["a", "b"], &["a", "x"]].map(build_branch);
     let reports = [(2, &left), (3, &left), (4, &right), (5, &right)]
-        .map(|(id, log)| export_intact_log(id, log));
+        .map(|(id, log)| export_log(id, log, Some(&common)));
     let refusal = plan_from_reports(&reports, false).unwrap_err();
     assert!(matches!(refusal, Refusal::UnprovedTail(UnprovedTail::Fork(_))), "{refusal}");
     let plan = plan_from_reports(&reports, true).unwrap();

@@ -9,12 +9,15 @@
 //! ```
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use nuvale_execution::fixtures::{Branch, Tampering};
 use nuvale_execution::{LogRecord, Recovered};
 use nuvale_recovery::{RebuildError, RebuiltChain, get_min_survivor_count};
-use nuvale_types::fixtures::{build_certificate, build_committee};
-use nuvale_types::{Committee, Digest, Height, NodeId, VerifiedCertificate, View};
+use nuvale_types::fixtures::{build_certificate, build_committee_with_version};
+use nuvale_types::{
+    Committee, Digest, FormatVersion, Height, Lock, NodeId, VerifiedCertificate, View,
+};
 use rayon::prelude::*;
 
 use crate::{assert_true_snapshot, count_outcomes, get_tip, list_multisets};
@@ -30,6 +33,13 @@ const X: usize = 5;
 const FIRST_OF_VIEW_2: usize = 8;
 /// Leads view 1.
 const LEADER: NodeId = NodeId(1);
+
+/// The node count and the format version.
+type Cluster = (u16, FormatVersion);
+
+const FOUR_NODES: Cluster = (4, FormatVersion::V2);
+const SEVEN_NODES: Cluster = (7, FormatVersion::V1);
+const SEVEN_NODES_WITH_ECHOES: Cluster = (7, FormatVersion::V2);
 
 struct Tree {
     committee: Committee,
@@ -49,6 +59,7 @@ struct Log {
     /// The blocks for which the log has a one-round certificate.
     certified: BlockSet,
     report: Recovered,
+    lock: Option<Arc<Lock>>,
 }
 
 fn iter_indexes(set: BlockSet) -> impl Iterator<Item = usize> {
@@ -56,8 +67,8 @@ fn iter_indexes(set: BlockSet) -> impl Iterator<Item = usize> {
 }
 
 impl Tree {
-    fn new(node_count: u16) -> Self {
-        let committee = build_committee(node_count, 1);
+    fn new((node_count, format_version): Cluster) -> Self {
+        let committee = build_committee_with_version(node_count, 1, format_version);
         let genesis = Branch::new(committee.clone());
         let a = genesis.add_entries(&["a"]);
         let (b, x) = (a.add_entries(&["b"]), a.add_entries(&["x"]));
@@ -115,7 +126,10 @@ impl Tree {
             record.into_iter().for_each(|record| drop(replay.push_record(record).unwrap()));
             let held = self.chains[last_vote] | self.chains[other];
             let certified = BlockSet::from(is_certified) << last_vote;
-            Log { last_vote, held, certified, report: replay.finish() }
+            let voted = &self.branches[last_vote];
+            let lock =
+                voted.find_tip_header().map(|header| crate::locks::build_lock(voted, header));
+            Log { last_vote, held, certified, report: replay.finish(), lock }
         };
         plain.chain(others).map(build_log).collect()
     }
@@ -128,14 +142,15 @@ impl Tree {
         held: BlockSet,
         certified: BlockSet,
     ) -> Option<BlockSet> {
-        let quorums = self.committee.quorums();
+        let (quorums, threshold) =
+            (self.committee.quorums(), self.committee.get_one_round_threshold());
         let count_votes = |block: usize| {
             let voters = last_votes.iter().filter(|vote| self.chains[**vote] & 1 << block != 0);
             quorums.max_faulty + voters.count()
         };
         let existing = last_votes.iter().fold(held, |set, vote| set | self.chains[*vote]);
         let get_committed = |block: usize| match count_votes(block) {
-            count if count >= quorums.fast_quorum => self.chains[block],
+            count if count >= threshold => self.chains[block],
             count if count >= quorums.quorum => self.chains[self.prepared_indexes[block]],
             _ => 0,
         };
@@ -152,8 +167,15 @@ impl Tree {
             }
         };
         let is_possible = iter_indexes(existing).all(is_justified)
-            && iter_indexes(certified).all(|block| count_votes(block) >= quorums.fast_quorum);
+            && iter_indexes(certified).all(|block| count_votes(block) >= threshold);
         is_possible.then_some(committable)
+    }
+
+    /// S8: whether the locks of these votes can exist. Those of view 1 lie on one chain.
+    fn are_locks_possible(&self, last_votes: &[usize]) -> bool {
+        let of_view_1 = last_votes.iter().filter(|vote| **vote < FIRST_OF_VIEW_2);
+        let locked = of_view_1.fold(0, |set, vote| set | self.chains[*vote]);
+        !self.committee.has_echo_round() || self.chains.iter().any(|chain| locked & !chain == 0)
     }
 
     /// The blocks that are acknowledged in some execution, or `None` if no execution gives the logs.
@@ -166,7 +188,10 @@ impl Tree {
         let executions =
             list_multisets(self.branches.len(), lost_count).into_iter().filter_map(|mut votes| {
                 votes.extend(honest.iter().map(|log| log.last_vote));
+                let locked =
+                    Vec::from_iter(votes.iter().copied().chain(faulty.map(|it| it.last_vote)));
                 self.find_committable(&votes, held, certified)
+                    .filter(|_| self.are_locks_possible(&locked))
             });
         executions.reduce(|all, committable| all | committable)
     }
@@ -213,12 +238,21 @@ impl Tree {
         logs.extend(case.faulty_ids.iter().map(|id| (*id, case.faulty_log)));
         let (mut outcome, description) = ("planned", &case.description);
         let chain = loop {
-            match crate::rebuild_logs(&survivors, &[]) {
+            let locks = Vec::from_iter(survivors.keys().filter_map(|id| logs[id].lock.clone()));
+            let rebuilt = RebuiltChain::from_logs(&survivors, &locks, &[]);
+            match rebuilt.and_then(|it| it.find_dropped_fork().cloned().map_or(Ok(it), Err)) {
                 Ok(chain) => break chain,
                 Err(RebuildError::Ambiguous { height, .. }) => {
                     // No execution need give a tampered report to an honest node.
                     let has_faulty = case.faulty_ids.iter().any(|id| survivors.contains_key(id));
-                    if !(case.is_tampered && has_faulty) {
+                    if self.committee.has_echo_round() {
+                        // A true lock decides every fork that has an acknowledged branch.
+                        let mut blocks = iter_indexes(case.acknowledged);
+                        assert!(
+                            blocks.all(|it| self.branches[it].get_tip().height < height),
+                            "{description}"
+                        );
+                    } else if !(case.is_tampered && has_faulty) {
                         let remaining = Vec::from_iter(survivors.keys().map(|id| logs[id]));
                         let assignments = Self::list_equivalent_logs(case.all_logs, &remaining);
                         assert!(
@@ -310,8 +344,8 @@ fn list_tampered_reports(log: &Log) -> Vec<(Option<Tampering>, Recovered)> {
 }
 
 /// The fewest honest survivors, with the same false report from each of `faulty_ids`.
-fn check_cases(node_count: u16, faulty_ids: &[NodeId]) -> BTreeMap<&'static str, usize> {
-    let tree = Tree::new(node_count);
+fn check_cases(cluster: Cluster, faulty_ids: &[NodeId]) -> BTreeMap<&'static str, usize> {
+    let tree = Tree::new(cluster);
     let logs = tree.list_logs();
     let mut faulty_logs: Vec<_> =
         logs.iter().map(|log| (log, list_tampered_reports(log))).collect();
@@ -346,21 +380,21 @@ fn check_cases(node_count: u16, faulty_ids: &[NodeId]) -> BTreeMap<&'static str,
     };
     let cases = list_multisets(logs.len(), get_min_survivor_count(&tree.committee));
     let counts = count_outcomes(cases.into_par_iter().flat_map_iter(check_survivors).collect());
-    eprintln!("{node_count} nodes, faulty survivors {faulty_ids:?}: {counts:?}");
+    eprintln!("{cluster:?}, faulty survivors {faulty_ids:?}: {counts:?}");
     counts
 }
 
 #[test]
 fn honest_survivors_keep_every_acknowledged_block() {
-    for node_count in [4, 7] {
-        assert!(check_cases(node_count, &[])["planned"] > 0);
+    for cluster in [FOUR_NODES, SEVEN_NODES, SEVEN_NODES_WITH_ECHOES] {
+        assert!(check_cases(cluster, &[])["planned"] > 0);
     }
 }
 
 #[test]
 fn a_certificate_does_not_hide_the_equivocation_of_a_surviving_leader() {
-    for node_count in [4, 7] {
-        let tree = Tree::new(node_count);
+    for cluster in [FOUR_NODES, SEVEN_NODES, SEVEN_NODES_WITH_ECHOES] {
+        let tree = Tree::new(cluster);
         let logs = tree.list_logs();
         let log = logs.iter().find(|log| log.held == tree.chains[B] | tree.chains[X]).unwrap();
         let node_ids = (LEADER.0..).map(NodeId).take(get_min_survivor_count(&tree.committee));
@@ -372,16 +406,20 @@ fn a_certificate_does_not_hide_the_equivocation_of_a_surviving_leader() {
 
 #[test]
 fn a_false_report_of_the_leader_drops_no_block_and_blames_no_other() {
-    assert!(check_cases(4, &[LEADER])["planned without a named report"] > 0);
-    assert!(check_cases(7, &[LEADER])["planned without a named report"] > 0);
+    for cluster in [FOUR_NODES, SEVEN_NODES, SEVEN_NODES_WITH_ECHOES] {
+        assert!(check_cases(cluster, &[LEADER])["planned without a named report"] > 0);
+    }
 }
 
 #[test]
 fn a_false_report_of_a_follower_drops_no_block_and_blames_no_other() {
-    assert!(check_cases(7, &[NodeId(6)])["ambiguous"] > 0);
+    assert!(check_cases(SEVEN_NODES, &[NodeId(6)])["ambiguous"] > 0);
+    assert!(check_cases(SEVEN_NODES_WITH_ECHOES, &[NodeId(6)])["planned"] > 0);
 }
 
 #[test]
 fn two_equal_false_reports_among_five_drop_no_block_and_blame_no_other() {
-    assert!(check_cases(7, &[LEADER, NodeId(6)])["disputed"] > 0);
+    for cluster in [SEVEN_NODES, SEVEN_NODES_WITH_ECHOES] {
+        assert!(check_cases(cluster, &[LEADER, NodeId(6)])["disputed"] > 0);
+    }
 }

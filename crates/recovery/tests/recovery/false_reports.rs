@@ -10,12 +10,12 @@ use nuvale_types::fixtures::*;
 use nuvale_types::merkle::Frontier;
 use nuvale_types::*;
 
-use crate::{build_branch, get_tip, rebuild_chain};
+use crate::{build_v1_branch, build_v1_committee, get_tip, rebuild_chain};
 
 /// The report of a node that has logged a one-round certificate for the tip of `branch`.
 fn commit_branch(branch: &Branch) -> Recovered {
     let certificate =
-        build_certificate(&build_committee(7, 1), *branch.find_tip_header().unwrap(), 6);
+        build_certificate(&build_v1_committee(), *branch.find_tip_header().unwrap(), 6);
     let mut replay = branch.start_replay();
     replay.push_record(LogRecord::Certificate(certificate.into())).unwrap();
     replay.finish()
@@ -23,8 +23,8 @@ fn commit_branch(branch: &Branch) -> Recovered {
 
 #[test]
 fn a_report_that_omits_a_parent_cannot_displace_an_acknowledged_block() {
-    let acknowledged = build_branch(&["a", "acknowledged"]).replay_log();
-    let conflicting = build_branch(&["a", "x"]).add_pipelined_entry("y").replay_log();
+    let acknowledged = build_v1_branch(&["a", "acknowledged"]).replay_log();
+    let conflicting = build_v1_branch(&["a", "x"]).add_pipelined_entry("y").replay_log();
     let tampered = Tampering::OmitAncestors.apply(conflicting.clone());
     let reports = [conflicting, tampered, acknowledged.clone(), acknowledged];
     let mut survivors: BTreeMap<_, _> = (0..).map(NodeId).zip(reports).collect();
@@ -33,13 +33,13 @@ fn a_report_that_omits_a_parent_cannot_displace_an_acknowledged_block() {
     assert_eq!(error.find_faulty_survivor(), Some(NodeId(1)), "{error}");
     survivors.remove(&NodeId(1));
     let tip = get_tip(&crate::rebuild_logs(&survivors, &[]).unwrap());
-    assert_eq!(tip, build_branch(&["a", "acknowledged"]).get_tip());
+    assert_eq!(tip, build_v1_branch(&["a", "acknowledged"]).get_tip());
 }
 
 #[test]
 fn a_report_without_recent_headers_invalidates_no_other_report() {
-    let complete = build_branch(&["a", "b", "c", "acknowledged", "e"]);
-    let lagging = build_branch(&["a", "b"]).replay_log();
+    let complete = build_v1_branch(&["a", "b", "c", "acknowledged", "e"]);
+    let lagging = build_v1_branch(&["a", "b"]).replay_log();
     let tampered = Tampering::OmitAllBlocks.apply(complete.replay_log());
     let reports = [complete.replay_log(), lagging.clone(), lagging, tampered];
     assert_eq!(get_tip(&rebuild_chain(reports).unwrap()), complete.get_tip());
@@ -47,8 +47,8 @@ fn a_report_without_recent_headers_invalidates_no_other_report() {
 
 #[test]
 fn false_stream_heads_are_attributed_only_with_proof_or_enough_other_reports() {
-    let complete = build_branch(&["a", "b", "c", "acknowledged", "e"]);
-    let (honest, lagging) = (complete.replay_log(), build_branch(&[]).replay_log());
+    let complete = build_v1_branch(&["a", "b", "c", "acknowledged", "e"]);
+    let (honest, lagging) = (complete.replay_log(), build_v1_branch(&[]).replay_log());
     let tampered = Tampering::OmitStreamHeads.apply(honest.clone());
 
     let reports = [honest.clone(), honest.clone(), lagging.clone(), tampered.clone()];
@@ -68,9 +68,9 @@ fn false_stream_heads_are_attributed_only_with_proof_or_enough_other_reports() {
 /// No node could execute the block, so operators would have signed a plan that ends nothing.
 #[test]
 fn a_block_that_is_valid_only_with_false_stream_heads_enters_no_plan() {
-    let committed = build_branch(&["a", "b"]);
+    let committed = build_v1_branch(&["a", "b"]);
     let mut tampered = Tampering::OmitStreamHeads.apply(commit_branch(&committed));
-    let mut forged = build_branch(&[]);
+    let mut forged = build_v1_branch(&[]);
     forged.state = tampered.state.clone();
     tampered.uncommitted_blocks = forged.add_entries(&["a"]).iter_full_blocks().collect();
 
@@ -81,9 +81,9 @@ fn a_block_that_is_valid_only_with_false_stream_heads_enters_no_plan() {
 
 #[test]
 fn a_report_cannot_hide_that_its_certificate_ends_the_epoch() {
-    let committee = build_committee(7, 1);
+    let committee = build_v1_committee();
     let record = sign_configuration_record(&committee, build_configuration(9, 2));
-    let first = build_branch(&["a"]);
+    let first = build_v1_branch(&["a"]);
     let sealed = first.add_control_record(ControlRecord::Configuration(record.into()));
     let ended = commit_branch(&sealed).state;
     let no_proofs: Vec<EpochProof> = Vec::new();
@@ -94,16 +94,16 @@ fn a_report_cannot_hide_that_its_certificate_ends_the_epoch() {
     let state = CommittedState::decode(committee, &encoded).unwrap();
 
     let (honest, lagging) = (sealed.replay_log(), first.replay_log());
-    let tampered = Recovered { state, ..build_branch(&[]).replay_log() };
+    let tampered = Recovered { state, ..build_v1_branch(&[]).replay_log() };
     let error = rebuild_chain([honest, lagging.clone(), lagging, tampered]).unwrap_err();
     assert_eq!(error, RebuildError::HiddenEpoch { node_id: NodeId(3), height: Height(2) });
 }
 
 #[test]
 fn a_plan_carries_valid_copies_of_what_any_survivor_has_not_committed() {
-    let complete = build_branch(&["a", "b", "c", "d", "e"]);
+    let complete = build_v1_branch(&["a", "b", "c", "d", "e"]);
     let all_blocks: Vec<_> = complete.iter_full_blocks().collect();
-    let lagging = build_branch(&["a", "b", "c"]).replay_log();
+    let lagging = build_v1_branch(&["a", "b", "c"]).replay_log();
     let with_committed =
         Recovered { uncommitted_blocks: all_blocks.clone(), ..complete.replay_log() };
     for tampering in [Tampering::OmitJustifications, Tampering::ForgeProposalSignatures] {
@@ -113,7 +113,7 @@ fn a_plan_carries_valid_copies_of_what_any_survivor_has_not_committed() {
         assert_eq!((&carried.blocks[..], carried.lagging_survivors), (&all_blocks[1..], vec![]));
     }
 
-    let reports = [build_branch(&[]).replay_log(), lagging, complete.replay_log()];
+    let reports = [build_v1_branch(&[]).replay_log(), lagging, complete.replay_log()];
     let carried = rebuild_chain(reports).unwrap().list_carried_blocks();
     assert_eq!(
         (&carried.blocks[..], carried.lagging_survivors),
@@ -123,10 +123,10 @@ fn a_plan_carries_valid_copies_of_what_any_survivor_has_not_committed() {
 
 #[test]
 fn a_plan_carries_the_end_of_an_epoch_that_only_one_survivor_has_left() {
-    let record = sign_configuration_record(&build_committee(7, 1), build_configuration(7, 2));
+    let record = sign_configuration_record(&build_v1_committee(), build_configuration(7, 2));
     let sealed =
-        build_branch(&["a"]).add_control_record(ControlRecord::Configuration(record.into()));
-    let lagging = build_branch(&[]).replay_log();
+        build_v1_branch(&["a"]).add_control_record(ControlRecord::Configuration(record.into()));
+    let lagging = build_v1_branch(&[]).replay_log();
     let reports = [sealed.replay_log(), lagging.clone(), lagging, commit_branch(&sealed)];
     let chain = rebuild_chain(reports).unwrap();
     assert_eq!(chain.epochs().current().epoch(), Epoch(1));
@@ -148,7 +148,7 @@ fn join_branch(branch: &Branch, block_count: usize) -> Recovered {
 
 #[test]
 fn a_survivor_counts_although_it_has_no_certificate_for_its_snapshot() {
-    let branch = build_branch(&["a", "b", "c", "d"]);
+    let branch = build_v1_branch(&["a", "b", "c", "d"]);
     let complete = branch.add_pipelined_entry("acknowledged");
     for block_count in 1..=4 {
         let joined = join_branch(&complete, block_count);
@@ -159,9 +159,9 @@ fn a_survivor_counts_although_it_has_no_certificate_for_its_snapshot() {
 
 #[test]
 fn a_snapshot_outside_the_other_reports_chain_is_neither_trusted_nor_dropped() {
-    let honest = build_branch(&["a", "acknowledged"]).replay_log();
+    let honest = build_v1_branch(&["a", "acknowledged"]).replay_log();
     for payloads in [&["a", "x"][..], &["a", "acknowledged", "c"]] {
-        let joined = join_branch(&build_branch(payloads), payloads.len());
+        let joined = join_branch(&build_v1_branch(payloads), payloads.len());
         let error = rebuild_chain([honest.clone(), honest.clone(), joined]).unwrap_err();
         assert_eq!(error.find_faulty_survivor(), Some(NodeId(2)), "{error}");
     }
@@ -169,9 +169,9 @@ fn a_snapshot_outside_the_other_reports_chain_is_neither_trusted_nor_dropped() {
 
 #[test]
 fn a_voter_whose_snapshot_is_above_the_certified_block_confirms_no_stream_heads() {
-    let branch = build_branch(&["a", "b"]).add_pipelined_entry("c");
+    let branch = build_v1_branch(&["a", "b"]).add_pipelined_entry("c");
     let certified = branch.add_entries(&["d"]).replay_log();
-    let lagging = build_branch(&[]).replay_log();
+    let lagging = build_v1_branch(&[]).replay_log();
     // Nodes 0 to 4 have voted for `c`, which commits `a`.
     let survivors = BTreeMap::from([
         (NodeId(0), Tampering::AddStreamHead.apply(certified)),

@@ -7,6 +7,7 @@ mod exhaustive;
 mod false_reports;
 mod install;
 mod known_issues;
+mod locks;
 mod lost_boundaries;
 mod plans;
 mod stream_heads;
@@ -17,12 +18,26 @@ use std::sync::Arc;
 use nuvale_execution::fixtures::Branch;
 use nuvale_execution::{ExecutedBlock, Recovered, SnapshotId, StreamTable};
 use nuvale_recovery::{RebuildError, RebuiltChain};
-use nuvale_types::fixtures::{build_committee, build_configuration, derive_operator_key};
-use nuvale_types::{BlockRef, EpochProof, NodeId, OperatorId, RecoveryPlan, VerifiedCertificate};
+use nuvale_types::fixtures::{
+    build_committee, build_committee_with_version, build_configuration, derive_operator_key,
+};
+use nuvale_types::{
+    BlockRef, Committee, EpochProof, FormatVersion, NodeId, OperatorId, RecoveryPlan,
+    VerifiedCertificate,
+};
 
 /// A chain of view 1, which node 1 leads, in a ledger of seven nodes.
 fn build_branch(payloads: &[&str]) -> Branch {
     Branch::new(build_committee(7, 1)).add_entries(payloads)
+}
+
+/// Seven nodes without an echo round, where a block's holders and `prepared` decide a fork.
+fn build_v1_committee() -> Committee {
+    build_committee_with_version(7, 1, FormatVersion::V1)
+}
+
+fn build_v1_branch(payloads: &[&str]) -> Branch {
+    Branch::new(build_v1_committee()).add_entries(payloads)
 }
 
 /// The reports are those of nodes 0, 1 and so on.

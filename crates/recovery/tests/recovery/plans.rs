@@ -8,7 +8,7 @@ use nuvale_recovery::{RebuildError, RebuiltChain};
 use nuvale_types::fixtures::*;
 use nuvale_types::*;
 
-use crate::{build_branch, sign_plan};
+use crate::{build_branch, build_v1_branch, sign_plan};
 
 fn rebuild_chain(logs: &[&Branch]) -> Result<RebuiltChain, RebuildError> {
     crate::rebuild_chain(logs.iter().map(|log| log.replay_log()))
@@ -26,21 +26,21 @@ fn build_epochs() -> EpochChain {
 fn blocks_that_one_survivor_logged_without_a_certificate_are_kept() {
     let (short, long) = (build_branch(&["a"]), build_branch(&["a", "b", "c", "d"]));
     let logs = [&short, &long, &build_branch(&[])];
-    assert_eq!(rebuild_chain(&logs).unwrap().get_certified_size(), 2);
+    assert_eq!(rebuild_chain(&logs).unwrap().get_certified_size(), 3);
     assert_eq!(build_plan(&logs).header.prepared, long.get_tip());
 }
 
 #[test]
 fn a_later_view_replaces_a_longer_chain() {
-    let longer = build_branch(&["a", "b", "c"]);
-    let later = build_branch(&["a"]).enter_view(View(2)).add_entries(&["x"]);
+    let longer = build_v1_branch(&["a", "b", "c"]);
+    let later = build_v1_branch(&["a"]).enter_view(View(2)).add_entries(&["x"]);
     assert_eq!(build_plan(&[&longer, &longer, &longer, &later]).header.prepared, later.get_tip());
 }
 
 #[test]
 fn an_equivocation_is_resolved_only_if_one_branch_cannot_have_committed() {
     let [common, left, right, prepared_right] =
-        [&["a"][..], &["a", "b"], &["a", "x"], &["a", "x", "y"]].map(build_branch);
+        [&["a"][..], &["a", "b"], &["a", "x"], &["a", "x", "y"]].map(build_v1_branch);
     let find_tip = |logs: [&Branch; 4]| build_plan(&logs).header.prepared;
     assert_eq!(find_tip([&left, &left, &left, &right]), left.get_tip());
     assert_eq!(find_tip([&left, &left, &common, &right]), left.get_tip());

@@ -57,5 +57,6 @@ fn random_faults_across_an_activation_break_no_invariant() {
             "run_seeds --activation --nodes {node_count}, with --joins for an even seed"
         );
         assert!(summary.coverage.get_count("configuration: Activate") > 0);
+        assert!(node_count == 4 || summary.coverage.get_count("commit: TwoRounds") > 0);
     }
 }

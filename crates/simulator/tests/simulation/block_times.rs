@@ -7,14 +7,21 @@ use std::time::Duration;
 use nuvale_consensus::{ClockAnnouncement, Envelope, Message};
 use nuvale_execution::{CommittedState, LogRecord, Replay};
 use nuvale_simulator::{Fault, Hang, Packet, Scenario, Simulation, StatePart, Violation};
-use nuvale_types::fixtures::{sign_close_record, sign_statement};
-use nuvale_types::{Block, Digest, Header, NodeId, Statement, VerifiedCertificate};
+use nuvale_types::fixtures::{collect_signatures, sign_close_record, sign_statement};
+use nuvale_types::{
+    Block, Digest, FormatVersion, Header, Lock, LockKind, NodeId, Statement, VerifiedCertificate,
+};
 
 const MONTH_MS: i64 = 30 * 24 * 3600 * 1000;
 
 fn start_cluster() -> Result<(Simulation, [usize; 3]), Violation> {
+    start_cluster_in(FormatVersion::LATEST)
+}
+
+fn start_cluster_in(format_version: FormatVersion) -> Result<(Simulation, [usize; 3]), Violation> {
     let faults = vec![Fault::Behaviors];
-    let mut simulation = Simulation::new(Scenario { faults, ..Scenario::new(7, 0) });
+    let mut simulation =
+        Simulation::new(Scenario { faults, format_version, ..Scenario::new(7, 0) });
     simulation.wait_for_convergence()?;
     let leader = usize::from(simulation.get_status(0).leader_id.0);
     Ok((simulation, [0, 1, 2].map(|offset| (leader + offset) % 7)))
@@ -241,7 +248,7 @@ fn a_leader_that_commits_a_close_record_and_withholds_its_anchor_is_replaced()
     Ok(())
 }
 
-/// Like [`propose_child`], and returns whether `host` sends a vote. It must log the block in any case.
+/// Like [`propose_child`], and returns whether `host` sends a vote once it has a lock. It must log the block in any case.
 fn collect_vote(
     simulation: &mut Simulation,
     (leader, host): (usize, usize),
@@ -258,6 +265,12 @@ fn collect_vote(
         propose_child(simulation, (leader, host), timestamp_ms)?,
         "{timestamp_ms} is not logged"
     );
+    let block = find_last_header(simulation, host).expect("the block is logged").compute_id();
+    let committee = simulation.get_committee();
+    let signatures = collect_signatures(committee, Statement::Proposal(block), 5);
+    let message = Message::Lock(Arc::new(Lock { block, kind: LockKind::Echoes, signatures }));
+    let envelope = Envelope { epoch: committee.epoch(), message };
+    simulation.deliver_packet(leader, host, Packet::Message(envelope));
     simulation.run_for(Duration::from_millis(10))?;
     Ok(vote_count.load(Ordering::Relaxed) > 0)
 }
@@ -303,6 +316,8 @@ fn an_idle_ledger_commits_one_block_for_concurrent_requests() -> Result<(), Viol
 #[test]
 fn an_idle_ledger_stops_repeating_the_votes_for_an_empty_block() -> Result<(), Violation> {
     let (mut simulation, [_, _, host]) = start_cluster()?;
+    // B6: until the rejoin records of the start have their anchor, the ledger is not idle.
+    simulation.run_for(Duration::from_secs(1))?;
     simulation.submit_entries(0, host, 1);
     simulation.wait_for_convergence()?;
     let vote_count = Arc::new(AtomicUsize::new(0));
@@ -507,8 +522,12 @@ fn lower_median(simulation: &mut Simulation, host: usize, lag_ms: i64) {
 
 /// After `idle_s` seconds without an entry, the first `faulty_count` leaders act as if no time had passed.
 /// Returns by how many milliseconds the block time of the next entry precedes its submission.
-fn measure_backdating_ms(faulty_count: usize, idle_s: u64) -> Result<u64, Violation> {
-    let (mut simulation, hosts) = start_cluster()?;
+fn measure_backdating_ms(
+    format_version: FormatVersion,
+    faulty_count: usize,
+    idle_s: u64,
+) -> Result<u64, Violation> {
+    let (mut simulation, hosts) = start_cluster_in(format_version)?;
     simulation.run_for(Duration::from_secs(idle_s))?;
     let faulty_hosts = hosts[..faulty_count].to_vec();
     let honest_host = (hosts[2] + 1) % 7;
@@ -537,15 +556,22 @@ fn measure_backdating_ms(faulty_count: usize, idle_s: u64) -> Result<u64, Violat
 
 #[test]
 fn one_leader_cannot_backdate_an_entry_on_an_idle_ledger() -> Result<(), Violation> {
-    assert_eq!(measure_backdating_ms(1, 55)?, 0);
+    assert_eq!(measure_backdating_ms(FormatVersion::V1, 1, 55)?, 0);
     Ok(())
 }
 
-/// The other nodes cannot tell this from a block that committed in one round while they were cut off.
+/// B4: a stale block gets no lock, so no valid report has it.
+#[test]
+fn two_nodes_cannot_backdate_an_entry_by_a_minute_with_an_echo_round() -> Result<(), Violation> {
+    assert_eq!(measure_backdating_ms(FormatVersion::V2, 2, 295)?, 0);
+    Ok(())
+}
+
+/// Without an echo round, the other nodes cannot tell this from a block that committed in one round while they were cut off.
 #[test]
 fn two_nodes_can_backdate_an_entry_by_a_minute_at_most_however_long_the_ledger_is_idle()
 -> Result<(), Violation> {
-    let backdating_ms = measure_backdating_ms(2, 295)?;
+    let backdating_ms = measure_backdating_ms(FormatVersion::V1, 2, 295)?;
     assert!((50_000..=61_000).contains(&backdating_ms), "{backdating_ms}");
     Ok(())
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use nuvale_consensus::Message;
 use nuvale_simulator::{Defect, HostIndex, Scenario, Simulation, Violation};
-use nuvale_types::CommitPath;
+use nuvale_types::{CommitPath, FormatVersion};
 
 const NODE_COUNT: usize = 7;
 const MIN_ENTRIES_IN_FLIGHT: u64 = 7500;
@@ -42,7 +42,7 @@ fn fork_twins(simulation: &mut Simulation, honest_count_on_x: usize) -> Result<R
 }
 
 /// Separates the branches. On X, the votes of round `round_count` reach only the accomplice, and
-/// later ones are lost. The accomplice shows nothing but its own votes.
+/// later ones are lost. The accomplice shows nothing but its own echoes and votes.
 fn separate_branches(simulation: &mut Simulation, roles: Roles, round_count: u64) {
     let mut deciding_height = None;
     simulation.set_packet_filter(move |sender, recipient, packet| {
@@ -55,7 +55,7 @@ fn separate_branches(simulation: &mut Simulation, roles: Roles, round_count: u64
                     height < deciding_height
                         || (height, recipient) == (deciding_height, roles.accomplice)
                 }
-                Some(Message::Votes(_)) | None => true,
+                Some(Message::Echoes(_) | Message::Votes(_)) | None => true,
                 Some(_) => sender != roles.accomplice,
             }
     });
@@ -77,12 +77,12 @@ fn start_leader_change(simulation: &mut Simulation, roles: Roles) {
 }
 
 fn run_attack(
-    path: CommitPath,
+    (format_version, path): (FormatVersion, CommitPath),
     honest_count_on_x: usize,
     defect: Option<Defect>,
 ) -> Result<(), Violation> {
     let mut simulation =
-        Simulation::new(Scenario { defect, ..Scenario::new(NODE_COUNT as u16, 0) });
+        Simulation::new(Scenario { defect, format_version, ..Scenario::new(NODE_COUNT as u16, 0) });
     simulation.run_for(Duration::from_secs(4))?;
     simulation.submit_entries(0, 0, 10);
     simulation.wait_for_convergence()?;
@@ -138,16 +138,26 @@ fn run_attack(
 
 #[test]
 fn a_one_round_commit_survives() {
-    assert_eq!(run_attack(CommitPath::OneRound, 4, None), Ok(()));
+    assert_eq!(run_attack((FormatVersion::V1, CommitPath::OneRound), 4, None), Ok(()));
 }
 
 #[test]
 fn a_two_round_commit_survives() {
-    assert_eq!(run_attack(CommitPath::TwoRounds, 3, None), Ok(()));
+    assert_eq!(run_attack((FormatVersion::V1, CommitPath::TwoRounds), 3, None), Ok(()));
+}
+
+/// Both twins echo their own branch. X has only five echoes and five votes.
+#[test]
+fn a_commit_of_a_quorum_survives_with_an_echo_round() {
+    for honest_count_on_x in [3, 4] {
+        let result = run_attack((FormatVersion::V2, CommitPath::OneRound), honest_count_on_x, None);
+        assert_eq!(result, Ok(()), "honest_count_on_x is {honest_count_on_x}");
+    }
 }
 
 #[test]
-fn a_commit_by_a_fast_quorum_of_five_is_undone() {
-    let result = run_attack(CommitPath::OneRound, 3, Some(Defect::FastQuorum(5)));
+fn a_commit_of_a_quorum_is_undone_without_an_echo_round() {
+    let result =
+        run_attack((FormatVersion::V2, CommitPath::OneRound), 3, Some(Defect::FastQuorum(5)));
     assert!(matches!(result, Err(Violation::ConflictingCertificates { .. })), "{result:?}");
 }

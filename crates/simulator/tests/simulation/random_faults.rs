@@ -47,7 +47,7 @@ fn four_nodes_keep_every_invariant() {
 fn seven_nodes_keep_every_invariant() {
     let coverage = check_seeds(7, 1600);
     assert!(coverage.get_count("commit: OneRound") > 0);
-    assert!(coverage.get_count("commit: TwoRounds") > 0);
+    assert!(coverage.get_count("sent: Echoes") > 0 && coverage.get_count("sent: Lock") > 0);
 }
 
 #[test]

@@ -340,10 +340,13 @@ fn is_named_after_counter_rollback(crash_delay: Duration) -> Result<bool, Violat
     let (mut simulation, [leader, _, origin, restored, slow, ..]) = start_cluster(scenario)?;
     simulation.back_up_host(restored);
     let (packet_sender, withheld_votes) = mpsc::channel();
-    simulation.set_packet_filter(move |sender, _, packet| {
-        sender != restored
-            || !matches!(packet.find_message(), Some(Message::Votes(_)))
-            || packet_sender.send(packet.clone()).is_err()
+    simulation.set_packet_filter(move |sender, recipient, packet| match packet.find_message() {
+        Some(Message::Votes(_)) if sender == restored => {
+            packet_sender.send(packet.clone()).is_err()
+        }
+        // It would otherwise log a certificate with its own vote.
+        Some(Message::Votes(_)) => recipient != restored,
+        _ => true,
     });
     simulation.submit_entries(0, origin, 1);
     simulation.run_for(Duration::from_millis(20))?;

@@ -10,8 +10,10 @@ use crate::samples::*;
 
 #[test]
 fn the_vote_count_selects_the_commit_path() {
-    for (node_count, quorum, fast_quorum) in [(4, 3, 3), (7, 5, 6), (31, 21, 30)] {
-        let committee = build_committee(node_count, 1);
+    let rows =
+        [(1, 4, 3, 3), (1, 7, 5, 6), (1, 31, 21, 30), (2, 4, 3, 3), (2, 7, 5, 5), (2, 31, 21, 21)];
+    for (version, node_count, quorum, fast_quorum) in rows {
+        let committee = build_committee_with_version(node_count, 1, FormatVersion(version));
         let header = build_header(&committee, committee.genesis_block(), 0);
         for actual in 0..=usize::from(node_count) {
             let expected = match actual {
