@@ -13,10 +13,10 @@ use crate::{BlockKey, ReportedChain};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     pub signed: SignedStatement,
-    /// Present exactly if the statement has a last vote.
+    /// Present if the statement has a last vote. A list of reports attaches it and `lock` to only the first
+    /// report with that vote.
     pub proof: Option<VoteProof>,
-    /// S8: of the last vote, in an epoch with an echo round. A list of reports attaches it to only the
-    /// first report with that vote.
+    /// S8: of the last vote, in an epoch with an echo round.
     pub lock: Option<Arc<Lock>>,
 }
 
@@ -37,16 +37,16 @@ impl VerifiedReport {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ReportVerifier {
     certified_blocks: BTreeSet<(View, BlockKey)>,
-    proposals: Vec<SignedStatement>,
-    locks: BTreeMap<BlockId, Arc<Lock>>,
+    /// The first valid report of each vote.
+    first_reports: BTreeMap<BlockId, VerifiedReport>,
 }
 
 impl ReportVerifier {
-    /// A report may omit a justification or a lock that this verifier has already verified. The result
-    /// has the verified lock.
+    /// A report may omit a justification, or the proof and lock of a vote, that this verifier has already
+    /// verified. The result has that proof and lock.
     pub fn verify_report(
         &mut self,
-        mut report: Report,
+        report: Report,
         committee: &Committee,
     ) -> Result<VerifiedReport, VerifyError> {
         let SignedStatement { node_id, statement: Statement::Report { view, last_vote }, .. } =
@@ -55,19 +55,24 @@ impl ReportVerifier {
             return Err(VerifyError::InvalidReport("the statement is not a report"));
         };
         report.signed.verify(committee)?;
-        let locked_vote = last_vote.filter(|_| committee.has_echo_round());
-        let lock = report.lock.take();
-        report.lock =
-            locked_vote.map(|vote| self.verify_lock(vote, lock, committee)).transpose()?;
         let (vote_view, blocks) = match (last_vote, &report.proof) {
             (None, None) => {
                 let genesis = committee.genesis_block();
                 (View(0), vec![(genesis.height, genesis.digest)])
             }
+            (Some(vote), _)
+                if vote.view < view
+                    && let Some(first) = self.first_reports.get(&vote) =>
+            {
+                let report = Report { signed: report.signed, ..first.report.clone() };
+                return Ok(VerifiedReport {
+                    report,
+                    chain: ReportedChain { node_id, ..first.chain.clone() },
+                });
+            }
             (Some(vote), Some(proof)) if vote.view < view => {
-                let proposal =
-                    SignedStatement::from_proposal(committee, vote, proof.proposal_signature);
-                (vote.view, self.verify_proof(vote, proof, proposal, committee)?)
+                verify_lock(vote, report.lock.as_deref(), committee)?;
+                (vote.view, self.verify_proof(vote, proof, committee)?)
             }
             _ => {
                 return Err(VerifyError::InvalidReport(
@@ -75,37 +80,23 @@ impl ReportVerifier {
                 ));
             }
         };
-        self.locks.extend(locked_vote.zip(report.lock.clone()));
-        Ok(VerifiedReport { chain: ReportedChain { node_id, view: vote_view, blocks }, report })
-    }
-
-    /// Without its lock, a broken enclave's vote for a fork could outweigh the one report of a commit.
-    fn verify_lock(
-        &self,
-        vote: BlockId,
-        attached: Option<Arc<Lock>>,
-        committee: &Committee,
-    ) -> Result<Arc<Lock>, VerifyError> {
-        if let Some(known) = self.locks.get(&vote) {
-            return Ok(known.clone());
-        }
-        let lock = attached.filter(|lock| lock.block == vote);
-        let lock = lock.ok_or(VerifyError::InvalidReport("the vote has no lock"))?;
-        lock.verify(committee).map(|()| lock)
+        let lock = report.lock.filter(|_| last_vote.is_some() && committee.has_echo_round());
+        let chain = ReportedChain { node_id, view: vote_view, blocks };
+        let verified = VerifiedReport { chain, report: Report { lock, ..report } };
+        // Only a valid report is remembered, because a node may send any number of invalid ones.
+        self.first_reports.extend(last_vote.map(|vote| (vote, verified.clone())));
+        Ok(verified)
     }
 
     fn verify_proof(
         &mut self,
         vote: BlockId,
         proof: &VoteProof,
-        proposal: SignedStatement,
         committee: &Committee,
     ) -> Result<Vec<BlockKey>, VerifyError> {
         let voted = proof.validate_chain(vote, committee)?;
-        let is_new_proposal = !self.proposals.contains(&proposal);
-        if is_new_proposal {
-            proposal.verify(committee)?;
-        }
+        SignedStatement::from_proposal(committee, vote, proof.proposal_signature)
+            .verify(committee)?;
         let prepared = (voted.prepared.height, voted.prepared.digest);
         if !self.certified_blocks.contains(&(vote.view, prepared)) {
             let justification = proof.justification.as_ref();
@@ -114,25 +105,38 @@ impl ReportVerifier {
                 .verify(voted, committee)?;
             self.certified_blocks.insert((vote.view, prepared));
         }
-        // Only a valid report adds a proposal, because a node may send any number of invalid ones.
-        self.proposals.extend(is_new_proposal.then_some(proposal));
         let descendants =
             proof.headers.iter().map(|header| (header.height, header.compute_digest()));
         Ok(std::iter::once(prepared).chain(descendants).collect())
     }
 }
 
-/// The reports of a new view as the leader sends them: each certificate and lock is attached once.
+/// Without its lock, a broken enclave's vote for a fork could outweigh the one report of a commit (S8).
+fn verify_lock(
+    vote: BlockId,
+    lock: Option<&Lock>,
+    committee: &Committee,
+) -> Result<(), VerifyError> {
+    match lock.filter(|lock| lock.block == vote) {
+        _ if !committee.has_echo_round() => Ok(()),
+        Some(lock) => lock.verify(committee),
+        None => Err(VerifyError::InvalidReport("the vote has no lock")),
+    }
+}
+
+/// The reports of a new view as the leader sends them: each proof, lock and certificate is attached once.
 /// `all_reports`, in the order of their verification, supply the justifications that were verified.
 pub(crate) fn compact_reports(
     selected: &[&VerifiedReport],
     all_reports: &[VerifiedReport],
 ) -> Vec<Report> {
     let get_key = |verified: &VerifiedReport| (verified.chain.view, verified.chain.blocks[0]);
-    let (mut attached, mut locked_votes) = (BTreeSet::new(), BTreeSet::new());
+    let (mut attached, mut proved_votes) = (BTreeSet::new(), BTreeSet::new());
     let compact = |verified: &&VerifiedReport| {
         let mut report = verified.report.clone();
-        report.lock.take_if(|lock| !locked_votes.insert(lock.block));
+        if !proved_votes.insert((verified.chain.view, verified.chain.vote())) {
+            (report.proof, report.lock) = (None, None);
+        }
         if let Some(proof) = &mut report.proof {
             let key = get_key(verified);
             let first = all_reports
@@ -175,6 +179,6 @@ mod tests {
         let mut verifier = ReportVerifier::default();
         let error = verifier.verify_report(report, &committee).unwrap_err();
         assert_eq!(error, VerifyError::InvalidReport("prepared has no certificate"));
-        assert!(verifier.proposals.is_empty());
+        assert!(verifier.first_reports.is_empty());
     }
 }
