@@ -23,8 +23,7 @@ from support import (
     wait_for_evidence,
 )
 
-QUORUM, FAST_QUORUM = 5, 6
-MAX_FAST_PATH_ATTEMPTS = 100
+QUORUM = 5
 Output = tuple[Path, dict[str, Json]]
 
 
@@ -47,12 +46,6 @@ def alter_each_value(value: Json) -> Iterator[Json]:
         yield ("1" if value[0] == "0" else "0") + value[1:]
 
 
-def is_fast_path(receipt: Json) -> bool:
-    header, votes = receipt["certificate"]["header"], receipt["certificate"]["votes"]
-    is_prepared = receipt["position"] < header["prepared"]["checkpoint"]["size"]
-    return len(votes) >= FAST_QUORUM and not is_prepared
-
-
 def assert_only_original_verifies(verifier: Verifier, document: Json) -> None:
     for altered in alter_each_value(document):
         with pytest.raises(InvalidError):
@@ -64,12 +57,11 @@ def assert_only_original_verifies(verifier: Verifier, document: Json) -> None:
 def output(tmp_path_factory: pytest.TempPathFactory) -> Output:
     directory, documents = tmp_path_factory.mktemp("ledger"), {}
     with run_cluster(directory) as (cli, node_process_ids):
-        receipts = (append_entry(cli) for _ in range(MAX_FAST_PATH_ATTEMPTS))
-        documents["fast"] = next(filter(is_fast_path, receipts))
+        documents["healthy"] = append_entry(cli)
 
         for process_id in node_process_ids[QUORUM:]:
             os.kill(process_id, signal.SIGSTOP)
-        documents["slow"] = append_entry(cli)
+        documents["two_down"] = append_entry(cli)
         for process_id in node_process_ids[QUORUM:]:
             os.kill(process_id, signal.SIGCONT)
 
@@ -87,12 +79,12 @@ def output(tmp_path_factory: pytest.TempPathFactory) -> Output:
         appended = append_entry(cli)
         epoch_proofs = json.loads((directory / "cluster.epochs.json").read_text())
         documents["next_epoch"] = appended | {"epoch_proofs": epoch_proofs}
-    assert len(documents["slow"]["certificate"]["votes"]) == QUORUM
+    assert len(documents["two_down"]["certificate"]["votes"]) == QUORUM
     assert len(documents["next_epoch"]["epoch_proofs"]) == 1
     return directory / "cluster.toml", documents
 
 
-@pytest.mark.parametrize("name", ["fast", "slow", "evidence", "next_epoch"])
+@pytest.mark.parametrize("name", ["healthy", "two_down", "evidence", "next_epoch"])
 def test_live_output_verifies_only_unaltered(output: Output, name: str) -> None:
     cluster_file, documents = output
     assert_only_original_verifies(load_verifier(cluster_file), documents[name])
@@ -101,9 +93,9 @@ def test_live_output_verifies_only_unaltered(output: Output, name: str) -> None:
 @pytest.mark.parametrize(
     ("name", "vote_indexes", "message"),
     [
-        ("fast", range(FAST_QUORUM - 1), "is outside"),
-        ("slow", range(QUORUM - 1), "below the quorum"),
-        ("slow", [0, 1, 2, 3, 3], "do not ascend"),
+        ("healthy", range(QUORUM - 1), "below the quorum"),
+        ("two_down", range(QUORUM - 1), "below the quorum"),
+        ("two_down", [0, 1, 2, 3, 3], "do not ascend"),
     ],
 )
 def test_too_few_votes_do_not_commit(
@@ -117,10 +109,23 @@ def test_too_few_votes_do_not_commit(
         load_verifier(cluster_file).verify_document(receipt)
 
 
+def test_five_of_seven_votes_commit_their_own_header_only_from_version_2_on(output: Output) -> None:
+    cluster_file, documents = output
+    certificate = documents["two_down"]["certificate"]
+    checkpoint = load_verifier(cluster_file).verify_certificate(certificate)
+    assert checkpoint == certificate["header"]["checkpoint"]
+
+    vectors = json.loads((REPOSITORY / "crates/types/tests/vectors.json").read_text())
+    header, votes = (vectors["receipt"]["certificate"][key] for key in ("header", "votes"))
+    certificate = {"header": header, "votes": votes[:QUORUM]}
+    checkpoint = Verifier(vectors["configuration"]).verify_certificate(certificate)
+    assert checkpoint == header["prepared"]["checkpoint"] != header["checkpoint"]
+
+
 @pytest.mark.parametrize("epoch_proofs", ["", {}])
 def test_epoch_proofs_must_be_a_list(output: Output, epoch_proofs: object) -> None:
     cluster_file, documents = output
-    receipt = documents["fast"] | {"epoch_proofs": epoch_proofs}
+    receipt = documents["healthy"] | {"epoch_proofs": epoch_proofs}
     with pytest.raises(InvalidError, match="epoch_proofs"):
         load_verifier(cluster_file).verify_document(receipt)
 
