@@ -80,8 +80,9 @@ pub enum Message {
     FetchBatches(Vec<Digest>),
     /// The leader asks which of these batches the recipient holds.
     QueryBatches(Vec<Digest>),
+    /// Answers a query, or confirms the last batch of an offer (V1).
     HaveBatches(Vec<Digest>),
-    /// V1: batches that have waited too long at the sender. The recipient fetches those that it lacks.
+    /// V1: batches that the sender is timing. The recipient fetches those that it lacks.
     OfferBatches(Vec<Digest>),
     /// V1: tells an origin that its batch has arrived.
     BatchReceived(Acknowledgement),
@@ -95,6 +96,12 @@ pub enum Message {
     CommittedPage(BlockPage),
     /// Asks for the recipient's highest certificate of the envelope's epoch, which may have ended.
     FetchCertificate,
+    /// The sender is catching up, and limits its rate by the answer.
+    FetchCommitLatency,
+    /// The sender's average time from a batch's arrival to its commit.
+    CommitLatency {
+        latency_us: u32,
+    },
     /// For the recipient's transport: while this is set, the sender is catching up and has no use for
     /// new batches or for [live traffic](Message::is_live_traffic). A new connection resets it.
     PauseLiveTraffic(bool),
@@ -152,6 +159,7 @@ impl Message {
         matches!(
             self,
             Self::Proposal { .. }
+                | Self::Heartbeat { .. }
                 | Self::Echoes(_)
                 | Self::Lock(_)
                 | Self::Votes(_)

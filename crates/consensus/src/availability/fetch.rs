@@ -43,6 +43,8 @@ struct Attempt {
 pub(super) struct Fetcher {
     /// The latest block that each leader has announced, and when.
     proposals: BTreeMap<NodeId, (BlockId, Timestamp)>,
+    /// A block that peers have voted for, and one of them. The leader may have no link to this node.
+    voted_block: Option<(BlockId, NodeId)>,
     attempts: BTreeMap<Missing, Attempt>,
     /// When the batches of the lowest incomplete block last arrived without a request.
     progressed_at: Timestamp,
@@ -51,6 +53,11 @@ pub(super) struct Fetcher {
 impl Fetcher {
     pub fn record_proposal(&mut self, leader_id: NodeId, block: BlockId, now: Timestamp) {
         self.proposals.insert(leader_id, (block, now));
+    }
+
+    /// An earlier one stays until it has arrived, or no request would ever be due.
+    pub fn record_voted_block(&mut self, block: BlockId, voter_id: NodeId) {
+        self.voted_block.get_or_insert((block, voter_id));
     }
 
     pub fn is_block_requested(&self, key: BlockKey) -> bool {
@@ -84,10 +91,15 @@ impl Fetcher {
         let first_retry = delay.max(config.settings.retry_interval / 2);
         let backoff = Backoff::new(first_retry, MAX_BACKOFF_FACTOR * first_retry);
         for (item, holder) in missing {
+            // A block is short, and no vote for it overtakes its proposal by much.
+            let max_delay = match item {
+                Missing::Block(_) => config.settings.fetch_delay,
+                Missing::BatchesOf(_) => delay,
+            };
             let attempt = self.attempts.entry(item).or_insert(Attempt {
                 has_asked_origins: false,
                 count: 0,
-                due_at: now + delay,
+                due_at: now + delay.min(max_delay),
             });
             // No commit waits for a node that lags. While its backlog moves, copies would only add to it.
             if matches!(item, Missing::BatchesOf((height, _)) if height <= chain.get_certified_height())
@@ -161,7 +173,17 @@ impl Fetcher {
         let certified = chain.highest_certificate().map(|highest| {
             (get_ref_key(highest.committed_block()), config.committee.get_leader(view))
         });
-        let goals = proposals.chain(demand.leader_change_goals.iter().copied()).chain(certified);
+        self.voted_block.take_if(|(block, _)| {
+            let key = get_key(*block);
+            block.view != view
+                || chain.is_obsolete(key)
+                || chain.find_extendable(key).is_some()
+                || chain.find_refusal_time(chain.list_pending_chain(key).1).is_some()
+        });
+        let voted = self.voted_block.map(|(block, voter_id)| (get_key(block), voter_id));
+        let goals = (proposals.chain(demand.leader_change_goals.iter().copied()))
+            .chain(voted)
+            .chain(certified);
         // R3: a node with an old data directory needs the chain of its last vote to report.
         let last_vote = demand.last_vote.filter(|_| !demand.has_view_started);
         goals

@@ -1,9 +1,11 @@
 //! Holds the batches that blocks name, and obtains the blocks and batches that are missing.
 
 mod batch_requests;
+mod confirmation;
 mod fetch;
 mod inbound_link;
 mod pool;
+mod sampling;
 mod serve;
 mod served;
 mod stale;
@@ -21,6 +23,8 @@ use self::fetch::Fetcher;
 pub(crate) use self::fetch::MAX_BLOCKS_PER_REPLY;
 use self::inbound_link::InboundLink;
 pub(crate) use self::pool::{Pool, PooledBatch, Source};
+use self::sampling::BatchSampler;
+pub(crate) use self::sampling::SampleTimes;
 pub(crate) use self::serve::{answer_batch_query, serve_blocks, serve_certificate};
 use self::served::ServedBatches;
 use self::stale::{StaleBatches, send_offers};
@@ -31,7 +35,7 @@ use crate::message::MAX_LISTED_DIGESTS;
 use crate::output::Outbox;
 use crate::overhead::has_only_rejoin_records;
 use crate::timers::Timer;
-use crate::{Output, Timestamp, VoteRouting};
+use crate::{Message, Output, Timestamp, VoteRouting};
 
 /// Per source.
 const MAX_STALE_REJOIN_BATCHES: usize = 16;
@@ -58,6 +62,7 @@ pub(crate) struct Availability {
     batch_requests: BatchRequests,
     pub served_batches: ServedBatches,
     stale_batches: StaleBatches,
+    sampler: BatchSampler,
     scanned_at: Timestamp,
     /// When the oldest useful batch with entries arrived, as of the last scan.
     pub oldest_batch_at: Option<Timestamp>,
@@ -71,6 +76,7 @@ impl Availability {
             batch_requests: BatchRequests::default(),
             served_batches: ServedBatches::default(),
             stale_batches: StaleBatches::new(config.committee.get_leader(view), now),
+            sampler: BatchSampler::default(),
             scanned_at: now,
             oldest_batch_at: None,
             config,
@@ -106,6 +112,7 @@ impl Availability {
 
     pub fn enter_view(&mut self, view: View, now: Timestamp) {
         self.stale_batches = StaleBatches::new(self.config.committee.get_leader(view), now);
+        self.sampler = BatchSampler::default();
     }
 
     /// Admits a batch to the pool.
@@ -115,6 +122,9 @@ impl Availability {
         batch: &Arc<Batch>,
         environment: &mut Environment,
     ) {
+        if sender == self.config.node_id {
+            self.sampler.record_own_batch(&self.config, environment.now());
+        }
         self.insert_batch(sender, batch.clone(), environment);
     }
 
@@ -278,13 +288,64 @@ impl Availability {
         self.oldest_batch_at = with_entries.map(|(pooled, _)| pooled.arrived_at).min();
         self.stale_batches.offer_batches(&oldest, timeout, &self.config, environment);
         if !oldest.is_empty() {
-            self.stale_batches.offer_own_backlog(&self.pool, timeout, &self.config, environment);
+            self.stale_batches.offer_backlogs(&self.pool, timeout, &self.config, environment);
         }
     }
 
     /// V1: when this node first offered the batch that has waited longest.
     pub fn find_oldest_offer_time(&self) -> Option<Timestamp> {
         self.stale_batches.find_oldest_offer_time()
+    }
+
+    /// V1: since when the leader has owed the commit of an offered batch, which a quorum holds.
+    pub fn find_oldest_confirmed_time(&self) -> Option<Timestamp> {
+        self.stale_batches.find_oldest_confirmed_time()
+    }
+
+    /// V1: tells `peer` that this node holds the last batch of its offer. While its link is saturated, it
+    /// may lack the other batches of that block, which a new leader would not change.
+    pub fn confirm_offer(&self, peer: NodeId, digests: &[Digest], environment: &mut Environment) {
+        let held = digests.last().filter(|digest| self.pool.find_batch(digest).is_some());
+        if let Some(digest) = held
+            && self.config.is_voter
+            && !self.is_waiting_for_link(environment.now())
+        {
+            environment.outbox.send(peer, Message::HaveBatches(vec![*digest]));
+        }
+    }
+
+    /// The quorum includes this node, so a saturated link keeps it from confirming its own offers too.
+    pub fn record_holder(&mut self, voter_id: NodeId, digests: &[Digest], now: Timestamp) {
+        if !self.is_waiting_for_link(now) {
+            self.stale_batches.record_holder(voter_id, digests, &self.config, now);
+            self.sampler.record_holder(voter_id, digests, &self.config, now);
+        }
+    }
+
+    /// V1: offers a peer's batch in order to time the leader, unless this node has its own.
+    pub fn start_sample(&mut self, chain: &Chain, environment: &mut Environment) {
+        // The search reads the waiting submissions, and during a stall more offers would only add copies.
+        if self.scanned_at == environment.now() && self.find_oldest_offer_time().is_none() {
+            self.sampler.start_sample(&self.pool, chain, &self.config, environment);
+        }
+    }
+
+    /// Takes each committed block.
+    pub fn finish_sample(&mut self, block: &Block) -> Option<SampleTimes> {
+        self.sampler.finish_sample(block)
+    }
+
+    /// Takes each proposal of the current view. Returns when this node sent its oldest own batch in `block`.
+    pub fn record_proposed_batches(&mut self, block: &Block, now: Timestamp) -> Option<Timestamp> {
+        self.sampler.record_proposal(block, now);
+        let own_source = Source::from_origin(self.config.node_id);
+        let pooled = block.batch_digests.iter().filter_map(|it| self.pool.find_uncommitted(it));
+        pooled.filter(|pooled| pooled.source == own_source).map(|own| own.arrived_at).min()
+    }
+
+    /// More nodes than can be faulty have voted for `block`, which this node lacks.
+    pub fn record_voted_block(&mut self, block: BlockId, voter_id: NodeId) {
+        self.fetcher.record_voted_block(block, voter_id);
     }
 
     /// Notes the latest block that the leader of its view has announced.

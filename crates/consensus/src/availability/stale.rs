@@ -3,24 +3,26 @@
 //! Only the oldest batch of each source is examined. Its effect on the committed state can only
 //! shrink, so a leader that was offered a batch whose effect has not changed has no reason to omit it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nuvale_execution::BatchEffect;
 use nuvale_types::{Digest, NodeId};
 
+use super::confirmation::Confirmations;
 use super::{Pool, PooledBatch, Source};
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
 use crate::message::MAX_LISTED_DIGESTS;
 use crate::{Message, Timestamp};
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct Offer {
     digest: Digest,
     effect: BatchEffect,
-    /// From when the leader is responsible for the batch's delay.
-    responsible_from: Timestamp,
+    /// The first offer, or the end of the time for which the leader may pace the batch.
+    due_at: Timestamp,
+    confirmations: Confirmations,
     sent_at: Timestamp,
 }
 
@@ -32,8 +34,10 @@ pub(super) struct StaleBatches {
     offers: BTreeMap<Source, Offer>,
     /// The last source of another node whose batch was offered. Sources take turns.
     last_offered_source: Option<Source>,
-    /// This node's batches that arrived before this time were offered to the leader.
-    own_offered_until: Timestamp,
+    /// The sources whose offer a quorum has confirmed since the last scan.
+    confirmed_sources: BTreeSet<Source>,
+    /// Each source's batches that arrived before this time were offered to the leader.
+    offered_until: BTreeMap<Source, Timestamp>,
 }
 
 impl StaleBatches {
@@ -43,13 +47,33 @@ impl StaleBatches {
             view_entered_at: now,
             offers: BTreeMap::new(),
             last_offered_source: None,
-            own_offered_until: Timestamp::ZERO,
+            confirmed_sources: BTreeSet::new(),
+            offered_until: BTreeMap::new(),
         }
     }
 
-    /// Since when the leader has owed a commit of the longest waiting batch that it was offered.
+    /// Since when this node has awaited the commit of the batch that it offered first.
     pub fn find_oldest_offer_time(&self) -> Option<Timestamp> {
-        self.offers.values().map(|offer| offer.responsible_from).min()
+        self.offers.values().map(|offer| offer.due_at).min()
+    }
+
+    /// Since when the leader has owed the commit of an offered batch, which a quorum holds.
+    pub fn find_oldest_confirmed_time(&self) -> Option<Timestamp> {
+        let find_time = |offer: &Offer| Some(offer.confirmations.confirmed_at?.max(offer.due_at));
+        self.offers.values().filter_map(find_time).min()
+    }
+
+    pub fn record_holder(
+        &mut self,
+        voter_id: NodeId,
+        digests: &[Digest],
+        config: &EpochConfig,
+        now: Timestamp,
+    ) {
+        for (source, offer) in self.offers.iter_mut().filter(|it| digests.contains(&it.1.digest)) {
+            offer.confirmations.record_holder(voter_id, config, now);
+            self.confirmed_sources.extend(offer.confirmations.confirmed_at.map(|_| *source));
+        }
     }
 
     /// `oldest` has each source's oldest batch, if that is useful, in the order of the sources. Offers
@@ -68,7 +92,7 @@ impl StaleBatches {
             let is_unchanged =
                 |offer: &&Offer| (offer.digest, offer.effect) == (pooled.batch.digest(), *effect);
             let offer = previous.get(&pooled.source).filter(is_unchanged);
-            self.offers.extend(offer.map(|offer| (pooled.source, *offer)));
+            self.offers.extend(offer.map(|offer| (pooled.source, offer.clone())));
             let since =
                 offer.map_or(pooled.arrived_at.max(self.view_entered_at), |offer| offer.sent_at);
             due.extend((now >= since + timeout).then_some(item));
@@ -83,20 +107,22 @@ impl StaleBatches {
         for (pooled, effect) in own.into_iter().chain(other) {
             // The leader paces batches without entries, so a faulty node can make them queue.
             let is_paced = pooled.batch.submissions().is_empty();
-            let responsible_from = now + config.settings.max_view_timeout * u32::from(is_paced);
+            let due_at = now + config.settings.max_view_timeout * u32::from(is_paced);
             let offer = Offer {
                 digest: pooled.batch.digest(),
                 effect: *effect,
-                responsible_from,
+                due_at,
+                confirmations: Confirmations::default(),
                 sent_at: now,
             };
-            self.offers.entry(pooled.source).or_insert(offer).sent_at = now;
             environment.outbox.broadcast(Message::OfferBatches(vec![offer.digest]));
+            self.offers.entry(pooled.source).or_insert(offer).sent_at = now;
         }
     }
 
-    /// Offers the leader each of this node's batches that has waited for `timeout`, once.
-    pub fn offer_own_backlog(
+    /// Offers the leader each batch that has waited for `timeout`, once: this node's own, and those of a
+    /// source that reaches a quorum. Such a source may have no link to the leader.
+    pub fn offer_backlogs(
         &mut self,
         pool: &Pool,
         timeout: Duration,
@@ -107,12 +133,15 @@ impl StaleBatches {
         if until < self.view_entered_at || self.leader_id == config.node_id {
             return;
         }
-        let from = std::mem::replace(&mut self.own_offered_until, until);
-        let own = pool.iter_source(Source::from_origin(config.node_id));
-        let waiting = own
-            .skip_while(|pooled| pooled.arrived_at < from)
-            .take_while(|pooled| pooled.arrived_at < until);
-        send_offers(self.leader_id, waiting, environment);
+        let own_source = Source::from_origin(config.node_id);
+        self.confirmed_sources.insert(own_source);
+        for source in std::mem::take(&mut self.confirmed_sources) {
+            let from = self.offered_until.insert(source, until).unwrap_or_default();
+            let waiting = (pool.iter_source(source))
+                .skip_while(|pooled| pooled.arrived_at < from)
+                .take_while(|pooled| pooled.arrived_at < until);
+            send_offers(self.leader_id, waiting, environment);
+        }
     }
 }
 

@@ -76,6 +76,33 @@ fn a_waiting_batch_is_offered_and_counts_against_the_leader_until_its_effect_cha
 }
 
 #[test]
+fn the_leader_owes_an_offered_batch_only_once_a_quorum_holds_it() {
+    let (mut availability, mut environment) = start_node();
+    let batch = build_batch(PEER, 0, &sign_stream::<1>(0, 1));
+    availability.handle_batch(PEER, &batch, &mut environment);
+    scan_after(TIMEOUT, &mut availability, &build_chain(&[]), &mut environment);
+    for voter_id in [2, 3, 4, 4, 5].map(NodeId) {
+        assert_eq!(availability.find_oldest_confirmed_time(), None);
+        environment.advance_time(TIMEOUT);
+        availability.record_holder(voter_id, &[batch.digest()], environment.now());
+    }
+    assert_eq!(availability.find_oldest_confirmed_time(), Some(environment.now()));
+}
+
+#[test]
+fn a_sample_is_offered_with_its_predecessors_and_follows_no_gap() {
+    let (mut availability, mut environment) = start_node();
+    let (chain, [first, second, _withheld, fourth]) = (build_chain(&[]), sign_stream(0, 1));
+    let batches = [(0, first), (1, second), (2, fourth)];
+    let batches = batches.map(|(nonce, submission)| build_batch(PEER, nonce, &[submission]));
+    batches.iter().for_each(|batch| availability.handle_batch(PEER, batch, &mut environment));
+    scan_after(TIMEOUT / 2, &mut availability, &chain, &mut environment);
+    availability.start_sample(&chain, &mut environment);
+    let digests = vec![batches[0].digest(), batches[1].digest()];
+    assert_eq!(environment.take_messages(), [Message::OfferBatches(digests)]);
+}
+
+#[test]
 fn only_the_newest_stale_rejoin_records_of_a_peer_stay_uncommitted() {
     let (mut availability, mut environment) = start_node();
     let batches = [NODE_ID, PEER].map(|origin| {

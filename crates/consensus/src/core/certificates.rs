@@ -35,6 +35,12 @@ impl Core {
             && (committed.saturating_sub(PIPELINE_WINDOW)..=max_height).contains(&block.height.0)
     }
 
+    /// Whether this node lacks `block`, although an honest voter has logged it.
+    pub fn is_missing_voted_block(&self, block: BlockId) -> bool {
+        self.chain.find_block(get_key(block)).is_none()
+            && self.votes.count_votes(block) > self.config.quorums().max_faulty
+    }
+
     /// S4: attempts both commit paths with the votes that `block` has.
     pub fn form_certificate(&mut self, block: BlockId) -> Option<VerifiedCertificate> {
         let committee = &self.config.committee;

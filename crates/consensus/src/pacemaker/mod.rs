@@ -1,6 +1,6 @@
 //! Decides when this node leaves a view (V1).
 //!
-//! Both limits on the leader derive from the baseline, which the leader does not control, and from
+//! The limits on the leader derive from the baseline, which the leader does not control, and from
 //! one backoff level, which covers what the baseline misses.
 
 mod baseline;
@@ -19,7 +19,7 @@ use std::time::Duration;
 use nuvale_enclave::Counter;
 use nuvale_execution::FullBlock;
 use nuvale_flow::{Backoff, MovingAverage};
-use nuvale_types::{Batch, CommitPath, NodeId, SigningKey, Timeout, VerifyError, View};
+use nuvale_types::{Batch, NodeId, SigningKey, Timeout, VerifyError, View};
 
 use self::baseline::Baseline;
 use self::suspensions::Suspensions;
@@ -36,13 +36,11 @@ use crate::{Acknowledgement, Timestamp};
 const ROUNDS_PER_COMMIT: u32 = 4;
 /// From the first timeout to the first commit of the next view, with one to spare.
 const ROUND_TRIPS_PER_LEADER_CHANGE: u32 = 6;
-/// After one round of votes, this many of those have needed no write.
-const ROUNDS_WITHOUT_WRITES: u32 = 2;
 /// A node's sequential writes up to a view's first commit: one in progress, the report, the base, the
 /// view start, and the log and the counter in each of two rounds.
 const WRITES_PER_VIEW: u32 = 8;
-/// The log and the counter in one round. With more, rare slow writes would hide a slow leader.
-const WRITES_PER_COMMIT: u32 = 2;
+/// The log and the counter.
+const WRITES_PER_VOTE: u32 = 2;
 /// This many failed views raise no limit, because two faulty leaders in a row explain them.
 const TOLERATED_VIEW_COUNT: u32 = 2;
 /// Enough doublings to reach `max_view_timeout`.
@@ -205,19 +203,22 @@ impl Pacemaker {
     }
 
     /// V1: the time within which a batch commits under an honest leader, without the backoff.
-    fn get_base_commit_limit(&self, path: CommitPath, now: Timestamp) -> Duration {
+    fn get_base_commit_limit(&self, now: Timestamp) -> Duration {
         let settings = &self.config.settings;
-        let mut expected =
-            settings.commit_allowance + ROUNDS_PER_COMMIT * self.get_round_delay(now);
-        if path == CommitPath::OneRound {
-            expected -= ROUNDS_WITHOUT_WRITES * self.baseline.get_vote_latency(now);
-        }
-        expected.min(settings.max_view_timeout)
+        (settings.commit_allowance + ROUNDS_PER_COMMIT * self.get_round_delay(now))
+            .min(settings.max_view_timeout)
+    }
+
+    /// V1: the time within which an honest leader's proposal names a batch, without the backoff. That takes
+    /// two round trips if the leader must ask who holds the batch, and one vote if its pipeline is full.
+    fn get_base_proposal_limit(&self, now: Timestamp) -> Duration {
+        let round_delay = self.get_round_delay(now);
+        let round_trip = round_delay - self.baseline.get_vote_latency(now);
+        self.config.settings.commit_allowance + round_delay + round_trip
     }
 
     fn get_base_view_timeout(&self, now: Timestamp) -> Duration {
-        self.get_base_commit_limit(CommitPath::TwoRounds, now)
-            .max(self.config.settings.min_view_timeout)
+        self.get_base_commit_limit(now).max(self.config.settings.min_view_timeout)
     }
 
     fn apply_backoff(&self, limit: Duration) -> Duration {
@@ -243,7 +244,7 @@ impl Pacemaker {
     }
 
     /// Whether this node has found the leader faulty for so long that the others are probably staying
-    /// in the view. `offered_at` is as in [`Pacemaker::check_leader`].
+    /// in the view. `offered_at` is when this node first offered the batch that has waited longest.
     pub fn is_cut_off_from_leader(&self, offered_at: Option<Timestamp>, now: Timestamp) -> bool {
         let since = offered_at.unwrap_or(Timestamp::MAX).min(self.watchdog.leader_heard_at);
         now >= since + 2 * self.get_view_timeout(now)
@@ -311,21 +312,34 @@ impl Pacemaker {
         self.commit_latency.record_duration(self.watchdog.get_delay(batch_arrived_at, now));
     }
 
-    /// Detects a leader that stays just within the view timeout. `sent_at` is when this node first sent
-    /// the oldest of its submissions that were uncommitted until now. Only its own count, because it
-    /// knows that it sent those to all nodes.
-    pub fn record_own_commit(&mut self, sent_at: Timestamp, path: CommitPath, now: Timestamp) {
-        let delay = self.watchdog.get_delay(sent_at, now);
-        let limit = self.apply_backoff(self.get_base_commit_limit(path, now));
-        self.watchdog.record_commit_delay(
-            delay,
-            limit.max(WRITES_PER_COMMIT * self.quorum_write_delay),
-            now,
-        );
+    /// Detects a leader that stays just within the view timeout. A proposal waits for no write, so its
+    /// limit can be tight on any disk. `sent_at` is when this node sent the batch to all nodes.
+    pub fn record_proposal(&mut self, sent_at: Timestamp, proposed_at: Timestamp, now: Timestamp) {
+        let delay = self.watchdog.get_delay(sent_at, now).saturating_sub(now - proposed_at);
+        let limit = self.apply_backoff(self.get_base_proposal_limit(now));
+        let is_slow = delay > limit.max(WRITES_PER_VOTE * self.quorum_write_delay);
+        self.watchdog.slow_proposals.record_measurement(is_slow, now);
     }
 
-    /// Requests a timeout if the leader has failed. `offered_at` is when this node first offered the
-    /// batch that has waited longest.
+    /// Detects a leader that proposes on time and delays the commit. `sent_at` is when this node first
+    /// sent the oldest of its submissions that were uncommitted until now.
+    pub fn record_own_commit(&mut self, sent_at: Timestamp, now: Timestamp) {
+        let limit = self.apply_backoff(self.get_base_commit_limit(now));
+        let limit = limit.max(WRITES_PER_VIEW * self.quorum_write_delay);
+        let is_slow = self.watchdog.get_delay(sent_at, now) > limit;
+        self.watchdog.slow_commits.record_measurement(is_slow, now);
+    }
+
+    /// Whether another node has timed out for the current view, and this one has not.
+    pub fn is_leader_disputed(&self) -> bool {
+        self.config.is_voter
+            && !self.config.is_leader_of(self.view)
+            && self.requested_timeout < Some(self.view)
+            && self.timeouts.find_view_with_timeouts(1, self.view).is_some()
+    }
+
+    /// Requests a timeout if the leader has failed. `offered_at` is since when the leader has owed the
+    /// commit of an offered batch.
     pub fn check_leader(
         &mut self,
         participation: Participation,

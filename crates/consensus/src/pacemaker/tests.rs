@@ -69,11 +69,7 @@ impl Follower {
             self.measure_peers(peer_latencies_ms);
             let now = self.environment.now() + interval;
             self.pacemaker.record_commit(now - latency, now);
-            self.pacemaker.record_own_commit(
-                now - latency,
-                nuvale_types::CommitPath::TwoRounds,
-                now,
-            );
+            self.pacemaker.record_own_commit(now - latency, now);
             self.has_timed_out_after(interval)
         })
     }
@@ -119,11 +115,27 @@ impl Follower {
 
 #[test]
 fn slow_commits_end_the_view_at_any_rate_and_do_not_raise_the_timeout() {
-    for (interval_ms, expected_count) in [(10, 46), (5000, 5)] {
+    for (interval_ms, expected_count) in [(10, 36), (5000, 4)] {
         let mut follower = Follower::new();
         let count =
             follower.count_tolerated_commits([2; 6], 40 * MILLISECOND, interval_ms * MILLISECOND);
         assert_eq!((count, follower.get_view_timeout_ms()), (Some(expected_count), 100));
+    }
+}
+
+#[test]
+fn a_late_proposal_ends_the_view_although_slow_disks_excuse_the_commit() {
+    for (delay_ms, is_expected) in [(40, false), (60, true)] {
+        let mut follower = Follower::new();
+        let is_replaced = (0..100).any(|_| {
+            follower.measure_peers([30; 6]);
+            let now = follower.environment.now();
+            follower.pacemaker.record_vote(now - 30 * MILLISECOND, now);
+            follower.pacemaker.record_proposal(now - delay_ms * MILLISECOND, now, now);
+            follower.pacemaker.record_own_commit(now - 120 * MILLISECOND, now);
+            follower.has_timed_out_after(10 * MILLISECOND)
+        });
+        assert_eq!(is_replaced, is_expected);
     }
 }
 

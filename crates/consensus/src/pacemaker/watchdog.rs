@@ -8,13 +8,13 @@ use crate::Timestamp;
 use crate::epoch_config::EpochConfig;
 use crate::overhead::OverheadMeter;
 
-/// A leader is slow once this node's batches have been over the commit limit for this long in total...
-const MAX_SLOW_TIME: Duration = Duration::from_millis(500);
+/// A leader is slow once its proposals or its commits have been over their limit for this long in total...
+const MAX_SLOW_TIME: Duration = Duration::from_millis(400);
 /// ...less one part in this many of the time for which they were within it.
 const SLOW_TIME_DECAY: u32 = 8;
-/// A commit stands for the time since the previous one, up to this. One stall is then no verdict, and
-/// at any rate five slow commits in a row can be.
-const MAX_COMMIT_WEIGHT: Duration = Duration::from_millis(100);
+/// A measurement stands for the time since the previous one, up to this. One stall is then no verdict,
+/// and at any rate a few slow ones in a row can be.
+const MAX_MEASUREMENT_WEIGHT: Duration = Duration::from_millis(100);
 /// Older pauses count as delays of the leader.
 const MAX_PAUSE_COUNT: usize = 1024;
 
@@ -23,11 +23,30 @@ const MAX_PAUSE_COUNT: usize = 1024;
 pub(super) enum LeaderFault {
     /// No message has come from it, or its view has committed nothing, within the view timeout.
     NoProgress,
-    /// A batch that it was offered has stayed uncommitted for the view timeout.
+    /// A batch that it was offered, and that a quorum holds, has stayed uncommitted for the view timeout.
     OmittedBatch,
+    SlowProposals,
     SlowCommits,
     /// It has proposed more blocks or rejoin records than an honest leader does.
     ExcessOverhead,
+}
+
+/// For how long a delay has been over its limit.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SlowTime {
+    total: Duration,
+    updated_at: Timestamp,
+}
+
+impl SlowTime {
+    pub fn record_measurement(&mut self, is_slow: bool, now: Timestamp) {
+        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        let weight = elapsed.min(MAX_MEASUREMENT_WEIGHT);
+        self.total = match is_slow {
+            true => self.total + weight,
+            false => self.total.saturating_sub(weight / SLOW_TIME_DECAY),
+        };
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -37,8 +56,8 @@ pub(super) struct Watchdog {
     pub leader_heard_at: Timestamp,
     /// When this node did not run, newest first.
     pauses: VecDeque<Range<Timestamp>>,
-    slow_time: Duration,
-    slow_time_updated_at: Timestamp,
+    pub slow_proposals: SlowTime,
+    pub slow_commits: SlowTime,
     pub overhead: OverheadMeter,
 }
 
@@ -48,8 +67,8 @@ impl Watchdog {
             started_at: now,
             leader_heard_at: now,
             pauses: VecDeque::new(),
-            slow_time: Duration::ZERO,
-            slow_time_updated_at: now,
+            slow_proposals: SlowTime { total: Duration::ZERO, updated_at: now },
+            slow_commits: SlowTime { total: Duration::ZERO, updated_at: now },
             overhead: OverheadMeter::new(config, now),
         }
     }
@@ -80,17 +99,8 @@ impl Watchdog {
             .saturating_sub(pauses.map(|it| it.end - it.start.max(since)).sum())
     }
 
-    pub fn record_commit_delay(&mut self, delay: Duration, limit: Duration, now: Timestamp) {
-        let elapsed = now - std::mem::replace(&mut self.slow_time_updated_at, now);
-        let weight = elapsed.min(MAX_COMMIT_WEIGHT);
-        self.slow_time = match delay > limit {
-            true => self.slow_time + weight,
-            false => self.slow_time.saturating_sub(weight / SLOW_TIME_DECAY),
-        };
-    }
-
-    /// The faults that only a follower judges. `offered_at` is when it first offered the batch that
-    /// has waited longest.
+    /// The faults that only a follower judges. `offered_at` is since when the leader has owed the
+    /// commit of an offered batch.
     pub fn find_fault(
         &self,
         offered_at: Option<Timestamp>,
@@ -99,7 +109,9 @@ impl Watchdog {
     ) -> Option<LeaderFault> {
         if offered_at.is_some_and(|offered_at| self.get_delay(offered_at, now) >= timeout) {
             Some(LeaderFault::OmittedBatch)
-        } else if self.slow_time >= MAX_SLOW_TIME {
+        } else if self.slow_proposals.total >= MAX_SLOW_TIME {
+            Some(LeaderFault::SlowProposals)
+        } else if self.slow_commits.total >= MAX_SLOW_TIME {
             Some(LeaderFault::SlowCommits)
         } else {
             self.overhead.is_exceeded(now).then_some(LeaderFault::ExcessOverhead)

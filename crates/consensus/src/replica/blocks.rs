@@ -26,6 +26,11 @@ impl Replica {
         let now = self.environment.now();
         if id.view == self.core.view() {
             self.pacemaker.record_leader_message(self.core.chain(), now);
+            if let Some(sent_at) = self.availability.record_proposed_batches(&block, now)
+                && self.core.chain().has_certificate_in(id.view)
+            {
+                self.pacemaker.record_proposal(sent_at, now, now);
+            }
         }
         // A second block at one height is evidence already. It is fetched again if it ever matters.
         if !self.core.chain().has_block_at(id.view, id.height) {
@@ -184,6 +189,9 @@ impl Replica {
             self.roles.record_vote(sender, vote.block, self.environment.now());
             if epoch == self.config.epoch() && self.core.is_collecting_votes(vote.block) {
                 self.count_votes(vote.block);
+                if self.core.is_missing_voted_block(vote.block) {
+                    self.availability.record_voted_block(vote.block, sender);
+                }
             }
         }
         Ok(())
@@ -213,9 +221,8 @@ impl Replica {
             self.enter_view(view);
             let is_first = !self.core.chain().has_certificate_in(view);
             self.core.set_highest_certificate(certificate.clone());
-            // Without proposals, only new certificates show that the leader works. The first one
-            // shortens the view timeout, so the time that the view took to start must not count.
-            if is_first && view == self.core.view() || self.catch_up.is_live_traffic_paused() {
+            // The first one shortens the view timeout, so the time that the view took to start must not count.
+            if is_first && view == self.core.view() {
                 self.pacemaker.record_leader_message(self.core.chain(), self.environment.now());
             }
         }
@@ -268,6 +275,16 @@ impl Replica {
             if let Some(arrived_at) = pooled.map(|pooled| pooled.arrived_at).max() {
                 self.pacemaker.record_commit(arrived_at, now);
             }
+            if let Some(sample) = self.availability.finish_sample(&block.full_block.block)
+                && self.core.has_committed_in_view()
+            {
+                self.pacemaker.record_proposal(
+                    sample.due_at,
+                    sample.proposed_at.unwrap_or(now),
+                    now,
+                );
+                self.pacemaker.record_own_commit(sample.due_at, now);
+            }
         }
         // Whichever batches have committed: a leader can commit copies of this node's submissions.
         let own_batches = self.availability.pool().iter_source(own_source);
@@ -275,7 +292,7 @@ impl Replica {
         if let Some(sent_at) = own_batches.filter_map(|own| find_batch_time(&own.batch)).min()
             && self.core.has_committed_in_view()
         {
-            self.pacemaker.record_own_commit(sent_at, commit.certificate.path(), now);
+            self.pacemaker.record_own_commit(sent_at, now);
         }
     }
 }

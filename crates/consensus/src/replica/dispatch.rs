@@ -1,5 +1,7 @@
 //! Routes each input to the rule that handles it.
 
+use std::time::Duration;
+
 use nuvale_types::{Digest, NodeId, VerifiedBatch, VerifyError};
 
 use super::Replica;
@@ -146,6 +148,7 @@ impl Replica {
             Message::QueryBatches(_) => {}
             Message::HaveBatches(digests) => {
                 self.config.committee.get_voter(sender)?;
+                self.availability.record_holder(sender, &digests, self.environment.now());
                 if let Some(proposer) = &mut self.proposer {
                     proposer.record_holder(sender, &digests, self.environment.now());
                 }
@@ -177,6 +180,15 @@ impl Replica {
             Message::SlowWrite { delay_us } => {
                 self.config.committee.get_voter(sender)?;
                 self.pacemaker.record_slow_write(sender, delay_us, self.environment.now());
+            }
+            Message::FetchCommitLatency => {
+                let latency = self.pacemaker.get_commit_latency();
+                let latency_us = latency.as_micros().try_into().unwrap_or(u32::MAX);
+                self.environment.outbox.send(sender, Message::CommitLatency { latency_us });
+            }
+            Message::CommitLatency { latency_us } => {
+                let latency = Duration::from_micros(latency_us.into());
+                self.catch_up.record_commit_latency(sender, latency, &self.config.settings);
             }
             Message::CommittedPage(page) => self.handle_page(sender, page),
             Message::Poll { nonce } => self.answer_poll(sender, nonce),
@@ -232,6 +244,7 @@ impl Replica {
             chain,
             &mut self.environment,
         );
+        self.availability.confirm_offer(peer, &digests, &mut self.environment);
         let held = self.availability.handle_offer(peer, digests);
         if let Some(proposer) = &mut self.proposer {
             held.iter()

@@ -231,10 +231,20 @@ impl Replica {
         let is_behind = self.catch_up.is_transferring(chain) || chain.is_far_behind();
         self.availability.scan_pool(timeout, is_behind, chain, &mut self.environment);
         // B6: an anchor is due like a batch without entries, which the leader paces.
-        let anchor_due_at = self.anchor_watch.find_start_time();
-        let anchor_due_at = anchor_due_at.map(|time| time + self.config.settings.max_view_timeout);
+        // So is an offer that no quorum confirms, because a new view may be what a voter needs.
+        let start_times =
+            [self.anchor_watch.find_start_time(), self.availability.find_oldest_offer_time()];
+        let due_at = start_times.into_iter().flatten().min();
+        let due_at = due_at.map(|time| time + self.config.settings.max_view_timeout);
         let offered_at =
-            self.availability.find_oldest_offer_time().into_iter().chain(anchor_due_at).min();
+            self.availability.find_oldest_confirmed_time().into_iter().chain(due_at).min();
+        if !is_behind && chain.has_certificate_in(view) && self.pacemaker.is_leader_disputed() {
+            self.availability.start_sample(chain, &mut self.environment);
+        }
+        // The leader sends this node nothing meanwhile, not even heartbeats.
+        if self.catch_up.is_live_traffic_paused() {
+            self.pacemaker.record_leader_message(chain, self.environment.now());
+        }
         if self.availability.is_waiting_for_link(self.environment.now()) {
             self.pacemaker.record_saturated_link(self.environment.now());
         }

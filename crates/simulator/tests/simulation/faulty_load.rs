@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use nuvale_execution::LogRecord;
 use nuvale_simulator::{Fault, HostIndex, Packet, Scenario, Simulation, Violation};
-use nuvale_test_support::expect_failure;
 use nuvale_testkit::faults::iter_untimed_behavior_names;
 use rayon::prelude::*;
 
@@ -97,17 +96,18 @@ fn no_behavior_keeps_latency_high_or_fills_the_log() {
     });
 }
 
+/// The followers that it omits fetch its blocks, so it delays a commit only if a second node withholds votes.
 #[test]
-fn a_leader_that_delays_certificates_is_replaced_at_a_low_rate() -> Result<(), Violation> {
-    let (mut simulation, honest) = start_faulty_cluster("delay-certificates", [0, 3])?;
-    let view = simulation.get_status(honest[0]).view;
-    measure_max_latency(
-        &mut simulation,
-        &honest,
-        Duration::from_millis(200),
-        Duration::from_secs(6),
-    )?;
-    assert!(simulation.get_status(honest[0]).view > view);
+fn a_leader_that_delays_certificates_is_replaced_at_a_low_rate_or_delays_nothing()
+-> Result<(), Violation> {
+    for behavior in ["delay-certificates", "delay-certificates,withhold-votes"] {
+        let (mut simulation, honest) = start_faulty_cluster(behavior, [0, 3])?;
+        let view = simulation.get_status(honest[0]).view;
+        let (interval, duration) = (Duration::from_millis(200), Duration::from_secs(6));
+        let latency = measure_max_latency(&mut simulation, &honest, interval, duration)?;
+        let is_replaced = simulation.get_status(honest[0]).view > view;
+        assert!(is_replaced || latency < MAX_LATENCY / 2, "{behavior}: latency {latency:?}");
+    }
     Ok(())
 }
 
@@ -180,21 +180,21 @@ fn a_committed_rejoin_record_that_restarted_nodes_receive_again_leaves_their_poo
     Ok(())
 }
 
-/// A follower judges the leader by its own batches, and one timeout ends no view.
+/// One timeout ends no view, so the followers without writers must time the leader too.
 #[test]
-fn known_issue_a_slow_leader_is_replaced_with_one_writer() -> Result<(), Violation> {
+fn a_slow_leader_is_replaced_with_one_writer() -> Result<(), Violation> {
     let (mut simulation, honest) = start_faulty_cluster("slow-leader", [0, 3])?;
     let view = simulation.get_status(honest[0]).view;
     simulation.start_pinned_client(0, honest[0]);
     let (interval, duration) = (Duration::from_millis(50), Duration::from_secs(6));
     measure_max_latency(&mut simulation, &honest[..1], interval, duration)?;
-    expect_failure(simulation.get_status(honest[0]).view > view);
+    assert!(simulation.get_status(honest[0]).view > view);
     Ok(())
 }
 
-/// Two timeouts end no view, so those two followers learn each commit by polling their peers.
+/// Two timeouts end no view, so those two followers must fetch each block from a voter.
 #[test]
-fn known_issue_a_leader_without_two_links_delays_no_receipt() -> Result<(), Violation> {
+fn a_leader_without_two_links_delays_no_receipt() -> Result<(), Violation> {
     let mut simulation = Simulation::new(Scenario::new(NODE_COUNT as u16, 0));
     simulation.wait_for_convergence()?;
     let leader = usize::from(simulation.get_status(0).leader_id.0);
@@ -215,13 +215,13 @@ fn known_issue_a_leader_without_two_links_delays_no_receipt() -> Result<(), Viol
         simulation.run_for(REACTION_TIME + POLL_INTERVAL)?;
         assert!(simulation.get_acknowledgements().len() > count);
     }
-    expect_failure(is_punctual);
+    assert!(is_punctual);
     Ok(())
 }
 
-/// TCP stalls in both directions. The other nodes offer the leader one of these batches at a time.
+/// TCP stalls in both directions. The other nodes offer the leader these batches.
 #[test]
-fn known_issue_a_leader_without_two_links_delays_no_append_by_a_second() -> Result<(), Violation> {
+fn a_leader_without_two_links_delays_no_append_by_a_second() -> Result<(), Violation> {
     let mut simulation = Simulation::new(Scenario::new(NODE_COUNT as u16, 0));
     simulation.wait_for_convergence()?;
     let leader = usize::from(simulation.get_status(0).leader_id.0);
@@ -233,6 +233,6 @@ fn known_issue_a_leader_without_two_links_delays_no_append_by_a_second() -> Resu
     let (interval, duration) = (Duration::from_millis(5), Duration::from_secs(5));
     let latency = measure_max_latency(&mut simulation, &hosts, interval, duration)?;
     assert!(!simulation.get_acknowledgements().is_empty());
-    expect_failure(latency < Duration::from_secs(1));
+    assert!(latency < Duration::from_secs(1), "latency {latency:?}");
     Ok(())
 }

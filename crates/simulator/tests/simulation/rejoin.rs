@@ -335,8 +335,8 @@ fn rejoin_records_gain_faulty_nodes_no_longer_or_frequent_stalls() -> Result<(),
 
 /// A node signs a vote that no honest node receives, is cut off, crashes after `crash_delay`, and starts with an old
 /// counter while the quorum needs it.
-fn is_named_after_counter_rollback(crash_delay: Duration) -> Result<bool, Violation> {
-    let scenario = Scenario { vote_routing: VoteRouting::Leader, ..Scenario::new(7, 0) };
+fn is_named_after_counter_rollback(crash_delay: Duration, seed: u64) -> Result<bool, Violation> {
+    let scenario = Scenario { vote_routing: VoteRouting::Leader, ..Scenario::new(7, seed) };
     let (mut simulation, [leader, _, origin, restored, slow, ..]) = start_cluster(scenario)?;
     simulation.back_up_host(restored);
     let (packet_sender, withheld_votes) = mpsc::channel();
@@ -366,12 +366,16 @@ fn is_named_after_counter_rollback(crash_delay: Duration) -> Result<bool, Violat
 
 #[test]
 fn a_node_with_an_old_counter_and_a_current_log_is_not_named() {
-    assert_eq!(is_named_after_counter_rollback(Duration::from_millis(1300)), Ok(false));
+    for seed in 0..8 {
+        assert_eq!(is_named_after_counter_rollback(Duration::from_millis(1300), seed), Ok(false));
+    }
 }
 
-/// Only a second write per vote would show that the counter lacks this one.
+/// Only a second write per vote would show that the counter lacks this one. Under half of the seeds
+/// lead to a conflicting vote.
 #[test]
 fn assumption_a_counter_rollback_directly_after_a_crash_names_no_node() -> Result<(), Violation> {
-    expect_failure(!is_named_after_counter_rollback(Duration::ZERO)?);
+    let results = (0..8).map(|seed| is_named_after_counter_rollback(Duration::ZERO, seed));
+    expect_failure(!results.collect::<Result<Vec<_>, _>>()?.contains(&true));
     Ok(())
 }

@@ -10,8 +10,6 @@ use rayon::prelude::*;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(2);
-/// R3: the record of a restarted node ends the first view that commits.
-const LEADER_CHANGE_TIME: Duration = Duration::from_millis(400);
 const MIN_LINK_UTILIZATION: f64 = 0.7;
 const ENTRY_BYTES: usize = 50_000;
 
@@ -89,7 +87,6 @@ fn check_burst(
     (delay_us, has_control_priority): (u64, bool),
     faulty_peers: FaultyPeers,
     is_missed: bool,
-    leader_change_time: Duration,
 ) -> Result<(), Failure> {
     let (mut simulation, hosts) = start_cluster(0, delay_us)?;
     let slow = hosts[4];
@@ -142,15 +139,15 @@ fn check_burst(
         resumption_time <= timeout,
         &format!("resumed after {resumption_time:?}; {summary}"),
     )?;
-    check_target(duration <= timeout + leader_change_time, &summary)
+    check_target(duration <= timeout, &summary)
 }
 
-fn check_bursts(is_missed: bool, leader_change_time: Duration) -> Result<(), Failure> {
+fn check_bursts(is_missed: bool) -> Result<(), Failure> {
     let bursts = [(1e6, 8), (1e6, 40), (15e6, 80), (250e6, 80)];
     let links = [(200, false), (200, true), (30_000, false), (30_000, true)];
     let cases: Vec<_> = bursts.iter().flat_map(|burst| links.map(|link| (*burst, link))).collect();
     cases.into_par_iter().try_for_each(|(burst, link)| {
-        check_burst(burst, link, FaultyPeers::Stopped([1, 2]), is_missed, leader_change_time)
+        check_burst(burst, link, FaultyPeers::Stopped([1, 2]), is_missed)
     })
 }
 
@@ -245,9 +242,7 @@ fn catch_up_uses_the_capacity_that_padding_leaves() -> Result<(), Failure> {
 fn silent_leaders_do_not_get_the_backoff_of_a_burst() -> Result<(), Failure> {
     let peers = [[0, 1], [1, 2], [2, 3], [5, 6], [6, 0]].map(FaultyPeers::Silent);
     let cases = [(200, false), (200, true)].map(|link| peers.map(|peers| (link, peers))).concat();
-    cases
-        .into_par_iter()
-        .try_for_each(|(link, peers)| check_burst((1e6, 40), link, peers, false, Duration::ZERO))
+    cases.into_par_iter().try_for_each(|(link, peers)| check_burst((1e6, 40), link, peers, false))
 }
 
 #[test]
@@ -262,12 +257,12 @@ fn padding_delays_a_fetch_by_at_most_3_mib() -> Result<(), Violation> {
 
 #[test]
 fn a_current_node_receives_a_burst_once() -> Result<(), Failure> {
-    check_bursts(false, Duration::ZERO)
+    check_bursts(false)
 }
 
 #[test]
 fn a_restarted_node_fetches_an_uncommitted_burst_once() -> Result<(), Failure> {
-    check_bursts(true, LEADER_CHANGE_TIME)
+    check_bursts(true)
 }
 
 #[test]
@@ -290,11 +285,6 @@ fn expect_missed_target(check: impl FnOnce() -> Result<(), Failure>) {
 }
 
 #[test]
-fn a_restarted_node_commits_a_whole_burst_within_the_target() {
-    expect_missed_target(|| check_bursts(true, Duration::ZERO));
-}
-
-#[test]
 fn catch_up_meets_the_target_with_80_percent_of_padding() {
     expect_missed_target(|| {
         let links = [(0.8, 200), (0.8, 30_000)];
@@ -306,23 +296,17 @@ fn catch_up_meets_the_target_with_80_percent_of_padding() {
 }
 
 #[test]
-fn silent_leaders_meet_the_target_if_every_round_trip_is_60_ms() {
-    expect_missed_target(|| {
-        let peers = [[0, 1], [1, 2], [2, 3], [5, 6], [6, 0]].map(FaultyPeers::Silent);
-        let cases =
-            [(30_000, false), (30_000, true)].map(|link| peers.map(|peers| (link, peers))).concat();
-        cases.into_par_iter().try_for_each(|(link, peers)| {
-            check_burst((1e6, 40), link, peers, false, Duration::ZERO)
-        })
-    });
+fn silent_leaders_meet_the_target_if_every_round_trip_is_60_ms() -> Result<(), Failure> {
+    let peers = [[0, 1], [1, 2], [2, 3], [5, 6], [6, 0]].map(FaultyPeers::Silent);
+    let cases =
+        [(30_000, false), (30_000, true)].map(|link| peers.map(|peers| (link, peers))).concat();
+    cases.into_par_iter().try_for_each(|(link, peers)| check_burst((1e6, 40), link, peers, false))
 }
 
 #[test]
-fn known_issue_leaders_that_send_only_timeouts_do_not_get_the_backoff_of_a_burst() {
-    expect_missed_target(|| {
-        let peers = FaultyPeers::TimeoutsOnly([5, 6]);
-        check_burst((1e6, 60), (200, true), peers, false, Duration::ZERO)
-    });
+fn leaders_that_send_only_timeouts_do_not_get_the_backoff_of_a_burst() -> Result<(), Failure> {
+    let peers = FaultyPeers::TimeoutsOnly([5, 6]);
+    check_burst((1e6, 60), (200, true), peers, false)
 }
 
 /// Each hedge is another batch on the slow link.

@@ -127,11 +127,11 @@ fn two_peers_that_flood_signatures_delay_no_vote() {
 
 /// All machines become equally slow, so no other leader would commit faster.
 #[test]
-fn known_issue_an_overloaded_cluster_keeps_its_honest_leader() {
+fn an_overloaded_cluster_keeps_its_honest_leader() {
     let faults = r#"steps = [{ at_s = 1, action = "slow", disk_factor = 100 }]"#;
     let report = build_simulation("lan", 3.0, faults).run().unwrap();
     assert_eq!(report.clients.total.failed_count, 0, "{report}");
-    expect_failure(report.cluster.leader_changes.is_empty());
+    assert_eq!(report.cluster.leader_changes, [], "{report}");
 }
 
 #[test]
