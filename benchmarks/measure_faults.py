@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs faults at the peak rate on one machine, and prints each second's p99. See docs/reference/benchmarking.md."""
+"""Runs faults at the peak rate on one machine, and prints the p99 of each second."""
 
 import argparse
 import contextlib
@@ -26,7 +26,7 @@ MAX_CURRENT_LAG = 30_000
 
 @dataclass(frozen=True)
 class Scenario:
-    """`step` is a step of a fault schedule, without its time. `outage_s` is its duration, if it is undone."""
+    """`step` is a step of a fault schedule without its time. It is undone after `outage_s`."""
 
     step: str = ""
     duration_s: int = 9
@@ -41,16 +41,24 @@ SCENARIOS = {
     "site-returns": Scenario(f'action = "kill", {FOLLOWERS}', duration_s=49, outage_s=30),
     "restart": Scenario(f'action = "kill", {FOLLOWERS}', outage_s=1),
     "starved": Scenario(has_starved_nodes=True),
-    "withheld-batches": Scenario(f'action = "behavior", behavior = "withhold-batches", {FOLLOWERS}'),
+    "withheld-batches": Scenario(
+        f'action = "behavior", behavior = "withhold-batches", {FOLLOWERS}'
+    ),
     "slow-leaders": Scenario(f'action = "behavior", behavior = "slow-leader", {LEADERS}'),
     "outage": Scenario('action = "kill"', duration_s=18, outage_s=5, workload="uniform"),
-    "nine-lose-site": Scenario('action = "kill", nodes = ["leader", "leader+3", "leader+6"]', node_count=9),
+    "nine-lose-site": Scenario(
+        'action = "kill", nodes = ["leader", "leader+3", "leader+6"]', node_count=9
+    ),
 }
 
 
 @contextlib.contextmanager
 def run_cluster(executable: str, directory: Path, node_count: int) -> Iterator[None]:
-    options = [f"--nodes={node_count}", f"--base-port={random.randrange(10_000, 30_000, 500)}", "--test-ledger"]
+    options = [
+        f"--nodes={node_count}",
+        f"--base-port={random.randrange(10_000, 30_000, 500)}",
+        "--test-ledger",
+    ]
     command = [executable, "dev", f"--cluster-dir={directory}", *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
         try:
@@ -63,7 +71,13 @@ def run_cluster(executable: str, directory: Path, node_count: int) -> Iterator[N
 
 
 def read_status(executable: str, directory: Path) -> dict:
-    command = [executable, "status", "--json", f"--cluster={directory}", f"--key={directory / 'auditor.key'}"]
+    command = [
+        executable,
+        "status",
+        "--json",
+        f"--cluster={directory}",
+        f"--key={directory / 'auditor.key'}",
+    ]
     return json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
 
 
@@ -71,9 +85,15 @@ def starve_followers(executable: str, directory: Path) -> None:
     """Confines two followers to one core together."""
     status = read_status(executable, directory)
     node_ids = [(status["leader_id"] + offset) % len(status["nodes"]) for offset in (3, 4)]
-    pattern = f" node --cluster-dir {re.escape(str(directory))} --node ({node_ids[0]}|{node_ids[1]})$"
+    pattern = (
+        f" node --cluster-dir {re.escape(str(directory))} --node ({node_ids[0]}|{node_ids[1]})$"
+    )
     for process_id in subprocess.check_output(["pgrep", "-f", pattern], text=True).split():
-        subprocess.run(["taskset", "--all-tasks", "--cpu-list", "--pid", "0", process_id], capture_output=True, check=True)
+        subprocess.run(
+            ["taskset", "--all-tasks", "--cpu-list", "--pid", "0", process_id],
+            capture_output=True,
+            check=True,
+        )
 
 
 def measure_catch_up(executable: str, directory: Path, bench: subprocess.Popen) -> str:
@@ -82,7 +102,10 @@ def measure_catch_up(executable: str, directory: Path, bench: subprocess.Popen) 
     while bench.poll() is None:
         time.sleep(0.5)
         with contextlib.suppress(subprocess.CalledProcessError):
-            sizes = [node.get("committed_size") or 0 for node in read_status(executable, directory)["nodes"]]
+            sizes = [
+                node.get("committed_size") or 0
+                for node in read_status(executable, directory)["nodes"]
+            ]
             if min(sizes) > 0 and max(sizes) - min(sizes) <= MAX_CURRENT_LAG:
                 return f"{time.monotonic() - started_at:.1f}"
     return "never"
@@ -90,18 +113,34 @@ def measure_catch_up(executable: str, directory: Path, bench: subprocess.Popen) 
 
 def measure_scenario(arguments: argparse.Namespace, scenario: Scenario, directory: Path) -> str:
     executable, cluster = arguments.executable, directory / "cluster"
-    workload, faults, report_path, history = (directory / name for name in ("workload.toml", "faults.toml", "report.json", "history"))
+    workload, faults, report_path, history = (
+        directory / name for name in ("workload.toml", "faults.toml", "report.json", "history")
+    )
     text = (WORKLOADS / f"{scenario.workload}.toml").read_text()
     text = text.replace("duration_s = 15", f"duration_s = {scenario.duration_s - WARMUP_S}")
     workload.write_text(re.sub(r"seed = \d+", f"seed = {random.randrange(2**32)}", text))
     duration = f", duration_s = {scenario.outage_s}" if scenario.outage_s else ""
-    faults.write_text(f"steps = [{{ at_s = {FAULT_AT_S}, {scenario.step}{duration} }}]" if scenario.step else "steps = []")
+    faults.write_text(
+        f"steps = [{{ at_s = {FAULT_AT_S}, {scenario.step}{duration} }}]"
+        if scenario.step
+        else "steps = []"
+    )
     with run_cluster(executable, cluster, scenario.node_count):
         start_at = int(time.time()) + 3
-        options = [f"--workload={workload}", f"--faults={faults}", f"--json={report_path}", f"--start-at={start_at}"]
-        options += [f"--rate-scale={arguments.rate_scale}", *([f"--history={history}"] if arguments.check else [])]
+        options = [
+            f"--workload={workload}",
+            f"--faults={faults}",
+            f"--json={report_path}",
+            f"--start-at={start_at}",
+        ]
+        options += [
+            f"--rate-scale={arguments.rate_scale}",
+            *([f"--history={history}"] if arguments.check else []),
+        ]
         fields = []
-        with subprocess.Popen([executable, "bench", f"--cluster-dir={cluster}", *options], stdout=subprocess.DEVNULL) as bench:
+        with subprocess.Popen(
+            [executable, "bench", f"--cluster-dir={cluster}", *options], stdout=subprocess.DEVNULL
+        ) as bench:
             time.sleep(start_at + FAULT_AT_S + scenario.outage_s - time.time())
             if scenario.has_starved_nodes:
                 starve_followers(executable, cluster)
@@ -110,11 +149,16 @@ def measure_scenario(arguments: argparse.Namespace, scenario: Scenario, director
         if bench.returncode:
             sys.exit(f"`nuvale bench` exited with {bench.returncode}")
         if arguments.check:
-            check = subprocess.run([executable, "check", f"--cluster-dir={cluster}", history], check=False)
+            check = subprocess.run(
+                [executable, "check", f"--cluster-dir={cluster}", history], check=False
+            )
             fields.append(f"check_exit_code {check.returncode}")
     report = json.loads(report_path.read_text())
     p99_ms = [round(second["p99_ms"]) for second in report["seconds"][FAULT_AT_S - 1 :]]
-    fields += [f"failed {report['total']['failed_count']}", f"view_changes {report['view_change_count']}"]
+    fields += [
+        f"failed {report['total']['failed_count']}",
+        f"view_changes {report['view_change_count']}",
+    ]
     return " ".join([*fields, "p99_ms", str(p99_ms[0]), "|", *map(str, p99_ms[1:])])
 
 
@@ -122,11 +166,15 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("executable", type=os.path.abspath, help="the path of `nuvale`")
     parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
-    parser.add_argument("--check", action="store_true", help="record a history, and run `nuvale check` on it")
-    parser.add_argument("--rate-scale", type=float, default=1.0, help="multiplies the rate of 150,000 appends/s")
+    parser.add_argument(
+        "--check", action="store_true", help="record a history, and run `nuvale check` on it"
+    )
+    parser.add_argument(
+        "--rate-scale", type=float, default=1.0, help="multiplies the rate of 150,000 appends/s"
+    )
     arguments = parser.parse_args()
     for name in arguments.scenarios:
-        # The working directory is on the disk to be measured, which a temporary directory may not be.
+        # The system's temporary directory may not be on the disk to be measured.
         with tempfile.TemporaryDirectory(prefix="faults-", dir=Path.cwd()) as directory:
             print(name, measure_scenario(arguments, SCENARIOS[name], Path(directory)), flush=True)
         os.sync()
