@@ -27,6 +27,8 @@ Each design record has the problem, every option that was tried with its numbers
 - [The append path on event loops](event-loops.md)
 - [The transport of appends](append-transport.md)
 - [The cost of signature verification](signatures.md)
+- [Hashing two messages at a time](hashing.md)
+- [Compression](compression.md)
 - [Grouping and failover in the client](client-grouping.md)
 - [Thousands of small writers](group-interval.md)
 - [Three connections to each peer](peer-channels.md)

@@ -101,6 +101,79 @@ batches of 8 to 32, beside 18 to 24 for the library, on a loaded machine. Both b
 The inversion was a chain of 254 squarings in vectors whose other lanes were idle. The variable-time scalar one of `crypto-bigint`
 took a single signature with IFMA from 18 to 13.4 µs, and one in a batch of 8 from 4.8 to 3.2 µs.
 
+## Halving the cost again
+
+On 4,000 connections, p99 fell from 260 to 80 ms when followers skipped the members' signatures. That was on a processor without IFMA, so AVX2 came first.
+
+### The roofline
+
+A signature took 96 additions and 7 doublings, each of 7 multiplications. The integer AVX2 code spent about 2,350 vector instructions on one such step for four
+signatures. Now there are 63 steps of 1,390 arithmetic instructions: 7 × 179 for multiplications with their carries, 36 for sums and 100 to unpack a table entry. That is 22,000
+per signature.
+
+| Processor | Limit | Measured, batches of 64 |
+|---|---|---|
+| AMD EPYC without IFMA, 3.2 GHz, alone on its core, 4 vector pipes | 1.7 µs | 4.0 µs |
+| Intel Xeon at about 3 GHz, 3 pipes that a busy sibling thread shares | 2.4 µs with all pipes, 4.9 with half | 4.1 µs |
+
+### Each change
+
+µs of thread time per equation in batches of 16, with 400 keys in random order. The machine was an Intel Xeon with 60 to 100 other runnable threads. Each figure is the
+median of 8 samples that alternated with the old code, which took 10.8 to 10.9 with AVX2 and 3.3 to 3.4 with IFMA throughout.
+
+| Change, each on top of the last kept one | AVX2 | IFMA | |
+|---|---|---|---|
+| Double-precision limbs for AVX2, one carry chain per factor, halved table entries, and only the coordinates that the next step needs | 9.3 | 3.1 | Kept |
+| The large tables (56 additions) in every call, prefetched three additions ahead | 5.4 | 2.3 | Kept |
+| 16 teeth for the basepoint (48 additions, 6 MiB) | 5.5 | 2.2 | No gain: the cache misses cost what the additions save |
+| An empty `asm!` after each product, which also stopped the inlining of the multiplication. For IFMA, an opaque shift count | 4.4 | 2.25 | Kept |
+| Products by row instead of by column | 4.45 | 2.2 | Kept, because `llvm-mca` predicts 85 instead of 103 cycles on Zen 3 |
+| Inversion by divsteps of our own | 4.3 to 4.5 | 2.15 to 2.6 | Kept: a single equation fell from 12.4 to 9.1, and from 9.8 to 7.0 |
+| SHA-512 in four lanes, which these columns leave out | 0.62 to 0.47 | The same | Kept from 3 signatures on. Two took 0.83 each |
+
+The first two rows and the `asm!` are commit 30c2dd60, "Verify signatures with fewer and cheaper additions". Its parent has the integer AVX2 code.
+
+The earlier conclusion that large tables lose to cache misses was wrong about the cause. A signature touches about as many cache lines in a table of 48 KiB
+as in one of 6 KiB. The old code issued all prefetches at once and then waited for them. The price is 19 MB per node for 400 keys. A key gets its large table at the 128th use, and
+building tables in lanes keeps that near the cost of a small one (0.18 ms, from 0.24).
+
+Doubles hold 53 bits, so a product of two 43-bit limbs needs two fused multiplications and two additions. That is still 179 instructions with the carries, against
+about 240 for the best integer schedule that we could count. Five limbs would take 160, but leave no slack in the bounds.
+
+On the quiet EPYC machine, with `cargo bench -p nuvale-types` and three alternating runs, including SHA-512:
+
+| Batch size | Before | After | `ed25519-zebra` |
+|---|---|---|---|
+| 1 | 19.3 to 19.5 | 9.7 to 9.9 | 38 to 46 |
+| 5 | 11.9 | 5.6 to 5.8 | 28 to 30 |
+| 16 | 10.3 to 10.4 | 4.7 to 5.0 | 24 to 26 |
+
+Seven nodes on that machine at 150,000/s, in the same runs. "Before" is the same commit with the old verifier and the old [hashing](hashing.md):
+
+| Load | Before: p50 / p99 in ms, and the nodes' cores | After |
+|---|---|---|
+| 4,000 connections | 53 / 96, 50 / 97, 49 / 85; 18.7 to 19.0 | 36 / 59, 30 / 49, 30 / 50; 15.6 to 16.6 |
+| 400 connections | 13.9 / 21, 14.0 / 888, 13.2 / 20; 15.5 to 17.4 | 12.3 / 879, 10.9 / 500, 12.1 / 1,063; 12.5 to 13.1 |
+
+Four runs of the second row had a stall of 0.5 to 1 s, which also lowers their core counts. Each followed the deletion of the first row's ledger. The cause was not established.
+
+A turn now verifies the batches of all its connections together. Alone, that was not measured in a node. The table above gives its bound: it moves signatures from the first rows to the last.
+
+### Not built
+
+| Idea | Why not |
+|---|---|
+| A batch equation with merged keys | It needs a square root for each `R`, about 165 multiplications, and at least 250 for `[z]R`. That is the whole present cost of 441, and 400 keys hardly merge in a batch of 16 |
+| Half-size scalars | They need a multiplication of `R` without a table |
+| Affine additions with shared inversions | They save one multiplication in 7, need an inversion per level, and have special cases |
+| Signing in lanes | A member signs one submission at a time. One signature in lanes, in constant time, would take about 9.6 µs by the count, which is what `aws-lc-rs` takes on the EPYC machine. The crate would also have to handle secrets |
+
+### The verdict
+
+The crate still only confirms, with exact arithmetic and without random coefficients. Everything else goes to the library, so no batch, table or processor changes a verdict.
+The 222 vectors of Wycheproof and `ed25519-speccheck` ran once, outside the repository. 12 have a signature of the wrong length, and 12 a key that a configuration refuses.
+The other 198 had the verdict of `ed25519-zebra` in batches of 1 to 13, without a table and with both sizes of them, and both backends confirmed the same ones.
+
 ## Decoding a submission
 
 `Submission::decode`, in µs per entry of 500 B, over three runs:

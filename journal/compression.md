@@ -1,0 +1,73 @@
+# Compression
+
+## Problem
+
+Payment messages have about 2 KB. At 150,000 a second each node would write 0.3 GB/s, and one machine's disk sustains 1.1 to 1.4 GB/s for all seven. The ledger stored 1.17 bytes
+per payload byte. The aim was 0.35, with no change to leaves or receipts and at most 2% more for incompressible entries.
+
+## The algorithm
+
+Groups of the generator's pacs.008 messages of 2,048 B, with one signature per three. Each cell has the stored bytes per payload byte, and the µs per entry to compress and to
+decompress, in one run on a busy Intel Xeon.
+
+| Entries | LZ4 | Zstandard, level -1 | Level 1 |
+|---|---|---|---|
+| 1 | 0.76, 4.2, 0.8 | 0.71, 7.5, 2.2 | 0.59, 13.5, 5.0 |
+| 4 | 0.52, 3.7, 0.6 | 0.48, 5.3, 1.4 | 0.38, 7.3, 2.6 |
+| 14 | 0.46, 3.7, 0.6 | 0.42, 4.6, 1.1 | 0.31, 5.2, 1.8 |
+| 28 | 0.45, 4.1, 0.7 | 0.41, 4.6, 1.1 | 0.30, 5.0, 1.6 |
+| 14 random ones of 500 B | 1.10, 0.2, 0 | 1.10, 0.6, 0 | 1.10, 1.4, 0 |
+
+We expected to choose LZ4, which had given a ratio of 4.8 on less varied messages. Identifiers, names and amounts need an entropy coder, so only level 1 meets the aim. Chunks have 32 KiB, since twice
+that saves 3% and doubles the cost of reading one entry. A dictionary would help the short batches of a quiet day. One trained on our own generator would prove nothing, and it would be part of the format forever.
+
+Trying level 1 on random entries would cost the origin 1.4 to 3.5 µs each. It first counts the distinct values among 256 sampled bytes, which takes 0.2 µs per batch. That misses repeats of random bytes.
+
+## The digest covers the compressed bytes
+
+The first design kept the batch's digest independent of its encoding. A faulty origin could then send each node another encoding of one batch, and the logs would have records of different lengths. A repair
+overwrites a damaged record with a peer's copy, and the index has offsets into it, so no copy might fit. Compressing again to check a canonical form would cost each node 5 µs per entry, and would freeze the compressor's version.
+
+So a compressed batch's digest also covers the SHA-256 of its bytes, and a digest still determines every byte of a record. Leaves, roots, submission digests, signatures and the form of a receipt are unchanged, as are the
+digests of uncompressed batches.
+
+## Bounds against a faulty peer
+
+The queues of frames, pages and audit items count encoded bytes. Rather than teach each of them about expansion, the format bounds it: the submissions, their leaf hashes and 256 B per submission may take 8 times the encoding's length.
+Uncompressed entries of one byte already needed 7.4 times. The decoder checks the declared lengths before it allocates, and the entry count before it hashes. An origin pads a batch that shrinks more, which caps the ratio at 8.
+
+The protocol's limits count uncompressed bytes. So do flow control, the roles and the length of a read's page, because members can observe those.
+
+**An open risk.** The `zstd` library decides whether a chunk is valid. Its releases have differed in which malformed frames they accept, and its fast Huffman decoder omits a check that the fallback makes. A faulty origin could commit a
+frame that the voters accept and that a later library refuses. The digest covers the content, so no entry can change, but that block would be unreadable there. Before an upgrade of the library, audit the ledger with the new build.
+
+## Reads
+
+A submission's row names its group, and uses the 11 spare bits of the extent's length for its index. No table changed, so old indexes stay valid. A first design kept the uncompressed length in the row and
+rounded the group's length up. A read could then pass the durable end of the log, and would wait for it.
+
+Thread time and bytes read, including the index, for 27,000 messages in the page cache. One run of a test build on a busy machine:
+
+| Submissions | One entry | Compressed | Per entry of a range | Compressed |
+|---|---|---|---|---|
+| 3 entries | 57 µs, 10 kB | 78 µs, 13 kB | 4.4 µs | 7.8 µs |
+| 450 entries | 77 µs, 10 kB | 190 µs, 36 kB | 4.1 µs | 7.4 µs |
+
+Damage now spoils a chunk and not one entry. An audit then names the first position of the batch.
+
+## Result
+
+`workloads/iso20022.toml` for 10 s at 150,000/s, with seven nodes on a quiet 32-core machine without IFMA:
+
+| Run | p50 / p99 in ms | The nodes' cores | Log and index, per payload byte |
+|---|---|---|---|
+| 1 | 19.6 / 32.5 | 17.6 | 0.310 + 0.025 |
+| 2 | 18.0 / 28.8 | 17.8 | 0.312 + 0.025 |
+| 3 | 21.4 / 36.4 | 17.5 | 0.309 + 0.025 |
+
+No append failed. Without compression that load needs about twice the disk's rate, so it was not run.
+
+## Tests
+
+Many process tests fill a segment, a disk or a link with a repeated byte. Compression would have weakened them without failing them, so their nodes run with `--no-compression`. Separate tests cover faults, archives, repairs and audits
+with it. Of 68 tests of crashes, audits, backups, reads, relays, joins, transfers and upgrades that ran once with compression, 66 passed. The other two wait for 2 MB on a link, and their data had shrunk below that.
