@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from conformance.cli import Cli
 from conformance.documents import verify_file
 from conformance.encoding import InvalidError, Json, parse_json
 from conformance.verifier import Verifier, load_verifier
@@ -53,6 +54,17 @@ def assert_only_original_verifies(verifier: Verifier, document: Json) -> None:
     verifier.verify_document(document)
 
 
+def change_configuration(cli: Cli, *options: str) -> None:
+    directory = cli.cluster_directory
+    proposal = directory / "change.json"
+    cli.fetch_lines("auditor.key", "configuration", "propose", "--output", proposal, *options)
+    for operator_id in range(QUORUM):
+        key = directory / f"operators/{operator_id}.key"
+        run_nuvale("configuration", "sign", "--cluster", directory, "--key", key, proposal)
+    cli.fetch_lines("operators/0.key", "configuration", "submit", "--timeout", "60s", proposal)
+    proposal.unlink()
+
+
 @pytest.fixture(scope="module")
 def output(tmp_path_factory: pytest.TempPathFactory) -> Output:
     directory, documents = tmp_path_factory.mktemp("ledger"), {}
@@ -69,25 +81,41 @@ def output(tmp_path_factory: pytest.TempPathFactory) -> Output:
         append_entry(cli)
         documents["evidence"] = wait_for_evidence(cli, (leader_id + 1) % 7)[0]
 
-        proposal = directory / "change.json"
-        options = "--revoke", "member:7", "--output", proposal
-        cli.fetch_lines("auditor.key", "configuration", "propose", *options)
-        for operator_id in range(QUORUM):
-            key = directory / f"operators/{operator_id}.key"
-            run_nuvale("configuration", "sign", "--cluster", directory, "--key", key, proposal)
-        cli.fetch_lines("operators/0.key", "configuration", "submit", "--timeout", "60s", proposal)
+        change_configuration(cli, "--revoke", "member:7")
         appended = append_entry(cli)
         epoch_proofs = json.loads((directory / "cluster.epochs.json").read_text())
         documents["next_epoch"] = appended | {"epoch_proofs": epoch_proofs}
+
+        change_configuration(cli, "--max-streams-per-member", "9")
+        change_configuration(cli, "--set-name", "0=DEUTDEFF")
+        sequence = append_entry(cli)["sequence"]
+        change_configuration(cli, "--suspend", "member:1")
+        (line,) = cli.fetch_lines("members/0.key", "receipt", "--sequence", sequence)
+        documents["skipped_epochs"] = json.loads(line)
     assert len(documents["two_down"]["certificate"]["votes"]) == QUORUM
     assert len(documents["next_epoch"]["epoch_proofs"]) == 1
     return directory / "cluster.toml", documents
 
 
-@pytest.mark.parametrize("name", ["healthy", "two_down", "evidence", "next_epoch"])
+@pytest.mark.parametrize(
+    "name", ["healthy", "two_down", "evidence", "next_epoch", "skipped_epochs"]
+)
 def test_live_output_verifies_only_unaltered(output: Output, name: str) -> None:
     cluster_file, documents = output
     assert_only_original_verifies(load_verifier(cluster_file), documents[name])
+
+
+def test_only_changes_of_members_are_skipped(output: Output) -> None:
+    cluster_file, documents = output
+    receipt = documents["skipped_epochs"]
+    changes = [proof["record"]["change"] for proof in receipt["epoch_proofs"]]
+    assert [change["epoch"] for change in changes] == [2, 4]
+    assert receipt["certificate"]["header"]["epoch"] == 3
+    (proved,) = changes[1]["configuration"]["members"]["proved"]
+    assert proved["member"]["name"] == "DEUTDEFF"
+    shortened = receipt | {"epoch_proofs": receipt["epoch_proofs"][1:]}
+    with pytest.raises(InvalidError, match="does not follow epoch 0"):
+        load_verifier(cluster_file).verify_document(shortened)
 
 
 @pytest.mark.parametrize(

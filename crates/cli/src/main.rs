@@ -55,6 +55,7 @@ fn main() {
     let CommandLine { command, log_format } = CommandLine::parse();
     disable_huge_pages_unless_useful(&command);
     nuvale_testkit::local_cluster::exit_with_supervisor();
+    nuvale_enclave::exit_on_signals_as_init(&runtime::EXITS_ON_SIGNALS);
     let flush = stderr::FlushGuard;
     logging::install_subscriber(log_format);
     let exit_code = exit::report_outcome(command.run());

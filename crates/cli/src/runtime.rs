@@ -1,5 +1,7 @@
 //! The async runtime of short-lived subcommands.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -11,6 +13,9 @@ use crate::exit::UnavailableError;
 const WORKER_THREAD_COUNT: usize = 4;
 /// `timeout(1)` and other wrappers deliver one signal twice.
 const MIN_SIGNAL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Until a command listens for signals itself.
+pub static EXITS_ON_SIGNALS: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(true.into()));
 
 /// Runs `command` on the calling thread, which it may block, for example with a write to stdout.
 pub fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
@@ -32,6 +37,7 @@ pub fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Re
 pub fn listen_for_shutdown() -> std::io::Result<impl Future<Output = ()>> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
+    EXITS_ON_SIGNALS.store(false, std::sync::atomic::Ordering::SeqCst);
     Ok(async move {
         tokio::select! {
             _ = interrupt.recv() => {}

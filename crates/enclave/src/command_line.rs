@@ -38,6 +38,7 @@ pub fn format_version() -> String {
 
 /// `arguments` excludes the program's name. Exit code 2 is an unusable argument or file, 3 a full disk, and 4 a thread limit.
 pub fn run_command_line(arguments: impl Iterator<Item = OsString>) -> ExitCode {
+    crate::init_process::exit_on_signals_as_init(&std::sync::Arc::new(true.into()));
     let (exit_code, message) = match parse_arguments(lexopt::Parser::from_args(arguments)) {
         Err(error) => (2, format!("{error}; see --help")),
         Ok(Command::Print(text)) => {

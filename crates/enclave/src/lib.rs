@@ -12,6 +12,7 @@ mod counter_record;
 mod counter_writer;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
+mod init_process;
 mod process;
 mod protocol;
 mod server;
@@ -21,6 +22,7 @@ pub use command_line::{format_version, run_command_line};
 pub use counter_file::{
     adopt_counter, create_counter, read_counter, read_owned_counter, reset_counter,
 };
+pub use init_process::exit_on_signals_as_init;
 pub use process::{Identity, PROTOCOL_VERSION, ProcessError, ProcessOptions, run_process};
 pub use protocol::{
     Counter, LastVote, MAX_FRAME_BYTES, Refusal, Request, Response, read_frame, write_frame,

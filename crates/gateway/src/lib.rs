@@ -3,6 +3,7 @@
 mod appends;
 mod body;
 mod budget;
+mod certificate;
 mod committed_prefixes;
 mod connection;
 mod entry_limit;
@@ -24,7 +25,7 @@ mod token;
 mod verification;
 mod writers;
 
+pub use certificate::ServedCertificate;
 pub use routes::{Gateway, SaveCheckpoint, build_router};
 pub use server::serve_connections;
-pub use tls::load_tls_acceptor;
 pub use token::Token;

@@ -70,6 +70,13 @@ pub async fn get_metrics(State(gateway): State<Arc<Gateway>>) -> impl IntoRespon
         "The memory that request bodies in progress have reserved",
         ConstGauge::new(memory_budget.get_reserved_count() as i64),
     );
+    if let Some(certificate) = &gateway.certificate {
+        registry.register(
+            "certificate_expiry_timestamp_seconds",
+            "When the served TLS certificate expires",
+            ConstGauge::new(certificate.get_expiry_s()),
+        );
+    }
     let mut text = String::new();
     encode(&mut text, &registry).expect("writing to a String cannot fail");
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)

@@ -14,6 +14,8 @@ use crate::routes::Gateway;
 /// The route needs no token, so its callers share one probe for this long.
 const MAX_RESULT_AGE: Duration = Duration::from_secs(1);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// It has the tag of no signed message of the ledger.
+const PROBE_MESSAGE: &str = "nuvale/1/readiness-probe\0";
 
 #[derive(Default)]
 pub struct Readiness {
@@ -46,6 +48,11 @@ fn start_probe(gateway: Arc<Gateway>) -> Arc<SetOnce<ProbeResult>> {
         let page = gateway.client.read(Position(0), 0, 0).await.map_err(anyhow::Error::from);
         let result = page.and_then(|_| gateway.checkpoint_saver.save_checkpoint());
         let result = result.and_then(|()| gateway.checkpoint_saver.check_durability());
+        let result =
+            result.and_then(|()| gateway.certificate.iter().try_for_each(|it| it.check_validity()));
+        // Open connections read without the signer, so only a signature shows that appends work.
+        let signature = gateway.client.signer().sign_message(PROBE_MESSAGE.into()).await;
+        let result = result.and_then(|()| Ok(signature.map(drop)?));
         let result = result.inspect_err(|error| tracing::warn!("not ready: {error:#}"));
         shared.set(ProbeResult { is_ready: result.is_ok(), finished_at: Instant::now() }).ok();
     });

@@ -16,6 +16,7 @@ use tokio::sync::OnceCell;
 
 use crate::body::MEMORY_BUDGET_BYTES;
 use crate::budget::{Budget, Reservation};
+use crate::certificate::ServedCertificate;
 use crate::connection::ConnectionState;
 use crate::error::{ApiError, ErrorCode};
 use crate::metrics::{Metrics, get_metrics};
@@ -48,6 +49,7 @@ pub struct Gateway {
     pub(crate) range_read_permits: Arc<Budget>,
     pub(crate) metrics: Metrics,
     pub(crate) readiness: Readiness,
+    pub(crate) certificate: Option<Arc<ServedCertificate>>,
     token: Token,
     /// Admits only `/metrics`.
     metrics_token: Option<Token>,
@@ -60,8 +62,10 @@ impl Gateway {
         token: Token,
         metrics_token: Option<Token>,
         timeout: Duration,
+        certificate: Option<Arc<ServedCertificate>>,
     ) -> Self {
         Self {
+            certificate,
             writers: Writers::new(client.clone(), timeout),
             keyed_writer: OnceCell::new(),
             client,

@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 use tower::Layer;
 
 use crate::body::BODY_TIMEOUT;
+use crate::certificate::ServedCertificate;
 use crate::connection::{ConnectionState, find_longest_stalled};
 use crate::response_socket::{DocumentSplitter, ResponseSocket};
 
@@ -40,7 +41,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// shown the token, or else a stalled one, so that neither kind of caller locks others out.
 pub fn serve_connections(
     listener: TcpListener,
-    tls: Option<TlsAcceptor>,
+    certificate: Option<Arc<ServedCertificate>>,
     router: Router,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<impl Future<Output = ()>> {
@@ -71,7 +72,8 @@ pub fn serve_connections(
                 connections.retain(|(state, _)| !Arc::ptr_eq(state, &replaced));
             }
             let state = Arc::new(ConnectionState::new(socket.peer_addr().ok()));
-            let (tls, router, stopping) = (tls.clone(), router.clone(), stopping.clone());
+            let tls = certificate.as_ref().map(|certificate| certificate.get_acceptor());
+            let (router, stopping) = (router.clone(), stopping.clone());
             let service = serve_connection(socket, tls, router, state.clone(), stopping);
             let task = tokio::spawn(state.clone().run_until_closed(service));
             connections.push((state, task));

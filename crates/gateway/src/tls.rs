@@ -96,7 +96,11 @@ fn parse_chain(text: &str) -> anyhow::Result<Vec<CertificateDer<'static>>> {
     Ok(chain)
 }
 
-pub fn load_tls_acceptor(certificate_file: &Path, key_file: &Path) -> anyhow::Result<TlsAcceptor> {
+/// Also returns the leaf certificate.
+pub fn load_tls_acceptor(
+    certificate_file: &Path,
+    key_file: &Path,
+) -> anyhow::Result<(TlsAcceptor, CertificateDer<'static>)> {
     let (chain, chain_text) = read_pem_file(certificate_file)
         .and_then(|text| Ok((parse_chain(&text)?, text)))
         .with_context(|| format!("cannot read the certificate {certificate_file:?}"))?;
@@ -110,8 +114,8 @@ pub fn load_tls_acceptor(certificate_file: &Path, key_file: &Path) -> anyhow::Re
     let config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
-        .with_single_cert(chain, key)
+        .with_single_cert(chain.clone(), key)
         .map_err(|error| add_ignored_section::<CertificateDer>(error.into(), &chain_text))
         .with_context(|| format!("cannot use {certificate_file:?} with the key {key_file:?}"))?;
-    Ok(Arc::new(config).into())
+    Ok((Arc::new(config).into(), chain[0].clone()))
 }

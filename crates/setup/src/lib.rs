@@ -108,6 +108,7 @@ impl ClusterSpecification {
                 .collect(),
         };
         configuration.validate()?;
+        configuration.validate_new_addresses(None)?;
         Ok(GeneratedCluster { directory: directory.clone(), configuration, key_files })
     }
 

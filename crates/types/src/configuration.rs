@@ -1,5 +1,6 @@
 //! The configuration of one epoch: who takes part, with which keys, under which limits.
 
+mod addresses;
 mod encoding;
 
 use std::collections::BTreeSet;
@@ -7,6 +8,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+pub use self::addresses::validate_new_address;
 pub(crate) use self::encoding::Signed;
 use crate::limits::{MAX_ADDRESS_BYTES, MAX_CLIENTS, MAX_ENTRY_BYTES, MAX_NODES, MIN_NODES};
 use crate::{
@@ -128,6 +130,8 @@ pub enum ConfigurationError {
     DuplicateAddress(String),
     #[error("address {0:?} is not of the form host:port")]
     InvalidAddress(String),
+    #[error("no host can dial the address {address:?}: {problem}")]
+    UnusableAddress { address: String, problem: &'static str },
     #[error("commit_rule = \"enclave-only\" needs test_ledger = true")]
     UnsafeCommitRule,
     #[error(
@@ -263,16 +267,14 @@ impl Configuration {
     }
 
     fn validate_addresses(&self) -> Result<(), ConfigurationError> {
-        let addresses =
-            || self.iter_all_nodes().flat_map(|node| [&node.peer_address, &node.client_address]);
-        addresses().try_for_each(|address| validate_address(address))?;
-        find_duplicate(addresses())
+        self.iter_addresses().try_for_each(|address| validate_address(address))?;
+        find_duplicate(self.iter_addresses())
             .map_or(Ok(()), |address| Err(ConfigurationError::DuplicateAddress(address.clone())))
     }
 }
 
 /// Checks that `address` has the form `host:port`.
-pub fn validate_address(address: &str) -> Result<(), ConfigurationError> {
+fn validate_address(address: &str) -> Result<(), ConfigurationError> {
     let is_host_character =
         |character: char| character.is_ascii_alphanumeric() || ".-_:[]".contains(character);
     let is_valid = address.len() <= MAX_ADDRESS_BYTES

@@ -50,12 +50,12 @@ def test_a_cutoff_is_exact_for_an_empty_ledger_and_across_epochs(cluster: LocalC
     # A third party has only the genesis.
     genesis = cluster.directory.parent / "cluster.toml"
     genesis.write_bytes(cluster.cluster_file.read_bytes())
-    line = cutoffs[2].to_json()
-    assert nuvale.Cluster(genesis).verify_cutoff(line).checkpoint == cutoffs[2].checkpoint
+    line, third_party = cutoffs[2].to_json(), nuvale.Cluster(genesis)
+    assert third_party.verify_cutoff(line).checkpoint == cutoffs[2].checkpoint
     with pytest.raises(nuvale.VerificationError, match="signature is invalid"):
         nuvale.Cluster(genesis).verify_cutoff(line.replace('"size":1,', '"size":2,', 1))
     with pytest.raises(nuvale.VerificationError, match="not a cutoff"):
-        nuvale.Cluster(genesis).verify_cutoff(receipt.to_json())
+        third_party.verify_cutoff(receipt.to_json())
     with pytest.raises(ValueError, match="in the future"):
         client.prove_cutoff(date(2999, 1, 1))
 

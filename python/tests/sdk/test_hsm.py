@@ -1,6 +1,5 @@
 """The SDK, the gateway and `nuvale certificates` with a key in SoftHSM."""
 
-import json
 import socket
 import ssl
 import sys
@@ -47,9 +46,7 @@ def test_the_sdk_and_the_gateway_append(cluster: LocalCluster, uri: str) -> None
     assert gateway.put_entry(0, 1, b"from the gateway").status == 200
     assert gateway.read_payloads(0) == [b"from Python", b"from the gateway"]
     assert gateway.send_request("GET", "/readyz", prefix="").status == 200
-    assert "4711" not in json.dumps(
-        [record.get("message") for record in cluster.read_log(gateway.name)]
-    )
+    assert "pin-value" not in gateway.read_log_text()
 
 
 def test_a_wrong_uri_is_a_configuration_error(shared_cluster: LocalCluster) -> None:

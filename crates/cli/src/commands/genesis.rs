@@ -51,6 +51,7 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         members: members.into_iter().collect(),
     };
     genesis.validate().context("the parts do not form a valid configuration")?;
+    genesis.validate_new_addresses(None).or_usage_error()?;
     write_cluster_file(&arguments.output, &genesis).or_usage_error()?;
     print_progress(describe_quorums(&genesis));
     print_line(genesis.compute_digest())

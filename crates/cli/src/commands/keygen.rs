@@ -14,7 +14,7 @@ use nuvale_api::files::{
 use nuvale_node::{get_last_restore_file, get_restore_marker_file};
 use nuvale_types::{
     AuditorId, ClientIdentity, Epoch, Member, MemberId, NodeIdentity, OperatorId, PublicKey,
-    validate_address,
+    validate_new_address,
 };
 
 use super::node::NodeLocation;
@@ -85,7 +85,7 @@ struct MemberArguments {
 }
 
 fn parse_address(address: &str) -> anyhow::Result<String> {
-    validate_address(address)?;
+    validate_new_address(address)?;
     Ok(address.to_owned())
 }
 

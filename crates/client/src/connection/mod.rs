@@ -5,6 +5,7 @@ mod read_channel;
 mod receive_meter;
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,7 +16,7 @@ use nuvale_api::framing::{
 };
 use nuvale_api::no_signal::NoSignalStream;
 use nuvale_api::proto::ledger_client::LedgerClient;
-use nuvale_api::resolver::{connect_to_any, resolve_address};
+use nuvale_api::resolver::connect_to_name;
 use nuvale_api::{MAX_MESSAGE_BYTES, tls};
 use nuvale_types::{Committee, NodeId, NodeIdentity, PublicKey};
 use parking_lot::Mutex;
@@ -296,14 +297,12 @@ async fn connect_tls(
         key.get_certificate().await.map_err(|error| NodeError::Connection(error.to_string()))?;
     let connector =
         TlsConnector::from(tls::build_certified_client_config(certificate, host_key, alpn));
-    let connect = async {
-        let stream = connect_to_any(&resolve_address(address).await?).await?;
-        run_handshake(stream, &connector).await
-    };
+    let connect = connect_to_name(address, |address| run_handshake(address, &connector));
     connect.await.map_err(|error| describe_connect_error(address, &error))
 }
 
-async fn run_handshake(stream: TcpStream, connector: &TlsConnector) -> io::Result<Connection> {
+async fn run_handshake(address: SocketAddr, connector: &TlsConnector) -> io::Result<Connection> {
+    let stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
     enable_keepalive(&stream)?;
     let stream = BufReader::with_capacity(SOCKET_BUFFER_BYTES, NoSignalStream(stream));

@@ -49,8 +49,10 @@ pub struct KeyedWriter {
 impl Client {
     /// Members only. The writer needs the current runtime to keep running.
     pub async fn open_keyed_writer(&self) -> Result<KeyedWriter, Error> {
-        let stream =
-            StreamKey { member_id: self.get_member_id().await?, stream_id: KEYED_STREAM_ID };
+        let stream = StreamKey {
+            member_id: self.get_appending_member_id().await?,
+            stream_id: KEYED_STREAM_ID,
+        };
         let (requests, receiver) = mpsc::unbounded_channel();
         tokio::spawn(Rounds::new(self.clone(), stream).run(receiver));
         let budget = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));

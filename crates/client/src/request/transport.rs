@@ -8,7 +8,7 @@ use nuvale_api::proto::{
     ReadRequest, ReadResponse, ReadStreamRequest, ReadStreamResponse, SelectEntriesRequest,
     SelectEntriesResponse,
 };
-use nuvale_api::resolver::{connect_to_any, resolve_address};
+use nuvale_api::resolver::{connect_to_name, resolve_address};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::NodeError;
@@ -24,10 +24,10 @@ impl Node {
     pub(crate) async fn measure_round_trip(self) -> Result<(), NodeError> {
         let committee = self.client.cluster().get_committee();
         if let Some(node) = committee.find_node(self.id)
-            && let Ok(addresses) = resolve_address(&node.client_address).await
+            && resolve_address(&node.client_address).await.is_ok()
         {
             let started_at = Instant::now();
-            if connect_to_any(&addresses).await.is_ok() {
+            if connect_to_name(&node.client_address, tokio::net::TcpStream::connect).await.is_ok() {
                 self.client.cluster().health().record_round_trip(self.id, started_at.elapsed());
             }
         }

@@ -306,7 +306,7 @@ impl Driver {
 
     /// One node's refusal proves nothing, so this asks a quorum while the writer tries other nodes.
     fn check_refusal(&mut self) {
-        if self.refusal_check.is_none() && self.permanent_error.is_none() {
+        if self.refusal_check.is_none() {
             let (client, stream) = (self.client.clone(), self.stream);
             let check = async move { client.find_permanent_append_error(stream).await };
             self.refusal_check = Some(Operation::start(&self.task, check));
@@ -366,7 +366,7 @@ impl Driver {
                 .deliver_outcome(Err(AppendError::Unknown(get_cause())), &mut self.completions);
         }
         if committed_bytes > 0 {
-            (self.last_failure, self.refusal_check) = (None, None);
+            (self.last_failure, self.refusal_check, self.permanent_error) = (None, None, None);
             self.inbox.record_commit(committed_bytes);
         }
         // Also removes them if the callback panics, so that it receives none twice.

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::ensure;
-use nuvale_api::tls::{build_unpinned_client_config, get_server_name};
+use nuvale_api::tls::build_unpinned_client_config;
 use nuvale_flow::limits::HANDSHAKE_TIMEOUT;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{Epoch, EpochChain, EpochProof, NodeIdentity};
@@ -38,10 +38,9 @@ impl Connector {
         peer: &NodeIdentity,
         epoch: Epoch,
     ) -> anyhow::Result<Option<Arc<EpochProof>>> {
-        let socket = self.connect_socket(peer).await?;
         let tls = build_unpinned_client_config(&self.host_key, &[ALPN_PROTOCOL]);
+        let mut stream = self.connect_tls(peer, &TlsConnector::from(tls)).await?;
         let exchange = async {
-            let mut stream = TlsConnector::from(tls).connect(get_server_name(), socket).await?;
             stream.write_u64_le(epoch.0).await?;
             stream.flush().await?;
             let length = stream.read_u32_le().await?;

@@ -34,6 +34,9 @@ pub(super) fn build_s3_store(
     for (name, value) in variables.into_iter().filter(|(name, _)| name.starts_with("AWS_")) {
         let Ok(key) = name.to_ascii_lowercase().parse() else { continue };
         default_checksum.take_if(|_| key == AmazonS3ConfigKey::Checksum);
+        // A secret that `echo` has written ends with a line feed.
+        let value = value.trim_start_matches('\u{feff}').trim();
+        check_variable(&name, key, value)?;
         if !value.is_empty() {
             builder = builder.with_config(key, value);
         }
@@ -45,7 +48,40 @@ pub(super) fn build_s3_store(
     let retry = RetryConfig { max_retries: MAX_RETRIES, ..RetryConfig::default() };
     // The tags authenticate the payload.
     let builder = builder.with_retry(retry).with_unsigned_payload(true);
-    builder.with_url(url).build().map_err(|error| error.to_string())
+    builder.with_url(url).build().map_err(|error| {
+        // Only the innermost cause names what is missing, such as the system's CA certificates.
+        let first: &dyn std::error::Error = &error;
+        let cause = std::iter::successors(Some(first), |error| error.source())
+            .last()
+            .map(ToString::to_string);
+        match cause.filter(|cause| !error.to_string().contains(cause)) {
+            Some(cause) => format!("{error}: {cause}"),
+            None => error.to_string(),
+        }
+    })
+}
+
+/// The library would fail each request with such a value, which looks like an outage. No error has the value.
+fn check_variable(name: &str, key: AmazonS3ConfigKey, value: &str) -> Result<(), String> {
+    use AmazonS3ConfigKey::{
+        AccessKeyId, DefaultRegion, Endpoint, Region, S3Endpoint, SecretAccessKey, Token,
+    };
+    let is_http_url =
+        || Url::parse(value).is_ok_and(|url| matches!(url.scheme(), "http" | "https"));
+    let problem = match key {
+        _ if value.is_empty() => return Ok(()),
+        Endpoint | S3Endpoint if !is_http_url() => {
+            "is not a URL that starts with https:// or http://"
+        }
+        AccessKeyId | Token | Region | DefaultRegion | Endpoint | S3Endpoint
+            if !value.bytes().all(|byte| byte.is_ascii_graphic()) =>
+        {
+            "has a space, a control character or one outside ASCII"
+        }
+        SecretAccessKey if value.contains(char::is_control) => "has a control character",
+        _ => return Ok(()),
+    };
+    Err(format!("the value of {name} {problem}"))
 }
 
 /// The host and port of the endpoint that the library uses, however they are spelled. It is empty for
@@ -84,6 +120,22 @@ mod tests {
         let variables = names.iter().map(|name| (name.to_string(), value.into()));
         let endpoint = ("AWS_ENDPOINT_URL".into(), LOOPBACK_URL.into());
         build_s3_store("s3://b", variables.chain([endpoint])).err()
+    }
+
+    #[test]
+    fn a_final_line_feed_is_ignored_and_another_malformed_value_is_named() {
+        let names = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
+        assert_eq!(find_error(&names, "value\r\n"), None);
+        assert!(
+            find_error(&names, "two\nlines")
+                .unwrap()
+                .starts_with("the value of AWS_ACCESS_KEY_ID has")
+        );
+        assert!(
+            find_error(&["AWS_ENDPOINT"], "s3.example:9000")
+                .unwrap()
+                .contains("AWS_ENDPOINT is not a URL")
+        );
     }
 
     #[test]

@@ -123,6 +123,7 @@ impl Edits {
         configuration.operators.sort_by_key(|operator| operator.id);
         configuration.auditors.sort_by_key(|auditor| auditor.id);
         configuration.members = members.into_list();
+        configuration.validate_new_addresses(Some(current.configuration()))?;
         Ok(configuration)
     }
 

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
-use nuvale_gateway::{Gateway, Token, build_router, load_tls_acceptor, serve_connections};
+use nuvale_gateway::{Gateway, ServedCertificate, Token, build_router, serve_connections};
 use tokio::net::TcpListener;
 
 use self::checkpoint_saver::CheckpointSaver;
@@ -37,7 +37,7 @@ pub struct Arguments {
     /// Holds a second token, which admits only /metrics. It is created in the same way
     #[arg(long, value_name = "FILE")]
     metrics_token_file: Option<PathBuf>,
-    /// Serve HTTPS with this certificate chain, in PEM
+    /// Serve HTTPS with this certificate chain, in PEM. Both files are reloaded when they change
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
     /// The private key of that certificate, in PEM
@@ -51,7 +51,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { listen, token_file, metrics_token_file, tls_certificate, tls_key, client } =
         arguments;
     let tls = match tls_certificate.zip(tls_key) {
-        Some((certificate, key)) => load_tls_acceptor(&certificate, &key).map(Some),
+        Some((certificate, key)) => ServedCertificate::load(certificate, key).map(Some),
         None if listen.ip().to_canonical().is_loopback() => Ok(None),
         None => Err(anyhow!(
             "--listen {listen} is not a loopback address, so it needs TLS: add --tls-certificate \
@@ -79,6 +79,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         token,
         metrics_token,
         client.timeout.duration,
+        tls.clone(),
     );
     let (router, shutdown) = (build_router(Arc::new(gateway)), listen_for_shutdown()?);
     let scheme = if tls.is_some() { "https" } else { "http" };
