@@ -3,6 +3,7 @@
 //! An external key signs each submission, and one short-lived TLS certificate that all connections share.
 
 mod pkcs11;
+mod secret_file;
 mod source;
 mod uri;
 
@@ -15,7 +16,8 @@ use nuvale_api::files::FileError;
 use nuvale_api::tls::{ClientCertificate, DelegatedKey, DelegationRequest};
 use nuvale_types::{PublicKey, Signature, SigningKey};
 
-pub use self::source::{KeySource, report_readable_secret};
+pub use self::secret_file::report_readable_secret;
+pub use self::source::KeySource;
 pub use self::uri::Pkcs11Uri;
 
 /// The limit for one signature of an external key, including the wait for a session.
@@ -24,6 +26,7 @@ pub const SIGNATURE_TIMEOUT: Duration = Duration::from_secs(3);
 const CERTIFICATE_LIFETIME: Duration = Duration::from_secs(3600);
 /// The remaining lifetime tolerates a node's clock that is ahead.
 const CERTIFICATE_RENEWAL_AGE: Duration = Duration::from_secs(900);
+const RENEWAL_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum SignerError {
@@ -60,8 +63,13 @@ struct SignerState {
 
 enum Backend {
     Local(SigningKey, OnceLock<ClientCertificate>),
-    /// With the certificate's time of issue.
-    External(Box<dyn ExternalKey>, tokio::sync::Mutex<Option<(ClientCertificate, SystemTime)>>),
+    External(Box<dyn ExternalKey>, tokio::sync::Mutex<Option<IssuedCertificate>>),
+}
+
+struct IssuedCertificate {
+    certificate: ClientCertificate,
+    renewal_time: SystemTime,
+    expiry_time: SystemTime,
 }
 
 impl From<SigningKey> for Signer {
@@ -119,27 +127,88 @@ impl Signer {
 
     /// What a new connection presents. Open connections outlast their certificate.
     pub async fn get_certificate(&self) -> Result<ClientCertificate, SignerError> {
+        self.get_certificate_at(SystemTime::now).await
+    }
+
+    async fn get_certificate_at(
+        &self,
+        read_time: impl Fn() -> SystemTime,
+    ) -> Result<ClientCertificate, SignerError> {
         let mut cached = match &self.0.backend {
             Backend::Local(key, cached) => {
                 return Ok(cached.get_or_init(|| ClientCertificate::from_key(key)).clone());
             }
             Backend::External(_, cached) => cached.lock().await,
         };
-        let now = SystemTime::now();
-        let is_current = |(_, issue_time): &&(_, SystemTime)| {
-            now.duration_since(*issue_time).is_ok_and(|age| age < CERTIFICATE_RENEWAL_AGE)
-        };
-        if let Some((certificate, _)) = cached.as_ref().filter(is_current) {
-            return Ok(certificate.clone());
+        let now = read_time();
+        cached.take_if(|issued| now >= issued.expiry_time);
+        if let Some(issued) = cached.as_ref().filter(|issued| now < issued.renewal_time) {
+            return Ok(issued.certificate.clone());
         }
-        let certificate =
-            self.delegate_key(Some(now + CERTIFICATE_LIFETIME)).await?.into_certificate();
-        Ok(cached.insert((certificate, now)).0.clone())
+        let (renewal_time, expiry_time) =
+            (now + CERTIFICATE_RENEWAL_AGE, now + CERTIFICATE_LIFETIME);
+        let issued = match (self.delegate_key(Some(expiry_time)).await, cached.take()) {
+            (Ok(key), _) => {
+                IssuedCertificate { certificate: key.into_certificate(), renewal_time, expiry_time }
+            }
+            // Reads continue while the key is unavailable.
+            (Err(_), Some(issued)) => {
+                IssuedCertificate { renewal_time: now + RENEWAL_RETRY_INTERVAL, ..issued }
+            }
+            (Err(error), None) => return Err(error),
+        };
+        Ok(cached.insert(issued).certificate.clone())
     }
 }
 
 impl fmt::Debug for Signer {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Signer({})", self.public_key())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering};
+
+    use super::*;
+
+    /// Makes two signatures, and then fails.
+    struct FailingKey(SigningKey, Arc<AtomicU32>);
+
+    impl ExternalKey for FailingKey {
+        fn get_public_key(&self) -> PublicKey {
+            self.0.public_key()
+        }
+
+        fn sign_message(&self, message: Vec<u8>) -> BoxFuture<'_, Result<Signature, SignerError>> {
+            let signature =
+                (self.1.fetch_add(1, Ordering::Relaxed) < 2).then(|| self.0.sign(&message));
+            Box::pin(async move { signature.ok_or(SignerError::Failed("it is offline".into())) })
+        }
+    }
+
+    #[tokio::test]
+    async fn a_certificate_is_renewed_early_and_serves_until_its_expiry() {
+        let (call_count, start) = (Arc::<AtomicU32>::default(), SystemTime::now());
+        let signer = Signer::from_external_key(FailingKey(
+            SigningKey::from_seed([1; 32]),
+            call_count.clone(),
+        ));
+        for (elapsed_s, expected) in [
+            (0, (true, 1)),
+            (899, (true, 1)),
+            (900, (true, 2)),
+            (1800, (true, 3)),
+            (1810, (true, 3)),
+            (4500, (false, 4)),
+        ] {
+            let result = signer.get_certificate_at(|| start + Duration::from_secs(elapsed_s)).await;
+            assert_eq!(
+                (result.is_ok(), call_count.load(Ordering::Relaxed)),
+                expected,
+                "at {elapsed_s} s"
+            );
+        }
     }
 }

@@ -2,14 +2,13 @@
 
 use std::ffi::OsString;
 use std::fmt;
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use nuvale_api::files::{generate_key, read_key_file, write_key_file};
 use nuvale_types::PublicKey;
 
 use crate::pkcs11::{Pkcs11Key, create_token_key};
-use crate::{Pkcs11Uri, Signer, SignerError};
+use crate::{Pkcs11Uri, Signer, SignerError, report_readable_secret};
 
 /// Its `Debug` form has no PIN.
 #[derive(Clone)]
@@ -52,17 +51,6 @@ impl KeySource {
             }
             Self::Pkcs11(uri) => create_token_key(uri),
         }
-    }
-}
-
-/// Logs a warning if the group or all users can read the file at `path`.
-pub fn report_readable_secret(path: &Path) {
-    let metadata = path.metadata().ok().filter(|metadata| metadata.is_file());
-    let mode = metadata.map_or(0, |metadata| metadata.permissions().mode() & 0o777);
-    if mode & 0o044 != 0 {
-        tracing::warn!(
-            "other users can read the secret {path:?}, whose mode is {mode:o}; run `chmod 600` on it"
-        );
     }
 }
 

@@ -107,11 +107,11 @@ impl Proposal {
     ) -> anyhow::Result<Self> {
         action.validate(epochs.current()).context("the change is refused")?;
         let identity_error = action.find_identity_error(epochs);
-        let epoch_proofs = match action {
-            Action::Change(_) => epochs.list_stored_proofs(),
-            // Blocks and losses can be of any epoch.
-            Action::Recovery(_) | Action::Loss(_) => epochs.proofs().to_vec(),
-        };
+        // The carried blocks need the member keys and the end of each of their epochs.
+        let first_epoch =
+            blocks.first().map_or(epochs.current().epoch(), |it| it.block.header.epoch);
+        let mut epoch_proofs = epochs.list_required_proofs(Epoch(0), first_epoch);
+        epoch_proofs.extend_from_slice(epochs.get_proofs_after(first_epoch));
         let file = ProposalFile {
             format_version: PROPOSAL_FILE_VERSION,
             action,
@@ -131,6 +131,10 @@ impl Proposal {
     }
 
     pub fn with_loss(mut self, loss: Option<SignedLoss>) -> Self {
+        // Its ranges can be of any epoch.
+        if loss.is_some() {
+            self.file.epoch_proofs = self.epochs.proofs().to_vec();
+        }
         self.file.loss = loss;
         self
     }
