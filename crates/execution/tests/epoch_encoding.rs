@@ -79,11 +79,3 @@ fn an_untrusted_member_change_is_verified_against_the_signed_root() {
     bytes[start..start + 32].copy_from_slice(other_key.as_bytes());
     assert!(decode_chain(state.epochs(), &bytes, ProofOrigin::Untrusted).is_none());
 }
-
-#[test]
-fn the_keys_of_all_epochs_are_known() {
-    let state = build_state(7);
-    let contains_key =
-        |id| state.epochs().contains_client_key(&derive_member_key(MemberId(id)).public_key());
-    assert_eq!([0, 4, 1006, 2000].map(contains_key), [true, true, true, false]);
-}

@@ -2,14 +2,12 @@
 
 mod encoding;
 
-use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 pub use self::encoding::ProofOrigin;
 use crate::{
     BlockRef, Certificate, Checkpoint, Committee, Configuration, ConfigurationError, Epoch,
-    EpochProof, Height, LedgerId, MemberId, PossiblyDroppedEpoch, PublicKey, VerifiedCertificate,
-    VerifyError,
+    EpochProof, Height, LedgerId, MemberId, PossiblyDroppedEpoch, VerifiedCertificate, VerifyError,
 };
 
 /// C4: the committees of the known epochs, verified in order from genesis. A client's chain may skip the
@@ -19,8 +17,6 @@ pub struct EpochChain {
     /// Both are shared, so that a clone costs the same at any age.
     committees: Arc<Vec<Arc<Committee>>>,
     proofs: Arc<Vec<Arc<EpochProof>>>,
-    /// Of all epochs. Built at the first lookup.
-    client_keys: Arc<OnceLock<BTreeSet<[u8; 32]>>>,
 }
 
 impl EpochChain {
@@ -31,8 +27,7 @@ impl EpochChain {
     /// Starts a chain at `committee`, which must be that of epoch 0.
     pub fn from_committee(committee: Committee) -> Self {
         assert_eq!(committee.epoch(), Epoch(0));
-        let (proofs, client_keys) = Default::default();
-        Self { committees: vec![Arc::new(committee)].into(), proofs, client_keys }
+        Self { committees: vec![Arc::new(committee)].into(), proofs: Arc::default() }
     }
 
     /// The chain without the epochs after `epoch`.
@@ -41,29 +36,7 @@ impl EpochChain {
         let index = self.find_index(epoch);
         let (committees, proofs) =
             (self.committees[..=index].to_vec(), self.proofs[..index].to_vec());
-        Self { committees: committees.into(), proofs: proofs.into(), client_keys: Arc::default() }
-    }
-
-    /// Whether any known epoch lists `key` for a member, an auditor or an operator.
-    pub fn contains_client_key(&self, key: &PublicKey) -> bool {
-        let list_keys = || {
-            let (mut keys, mut previous) = (BTreeSet::new(), &[][..]);
-            for configuration in self.committees.iter().map(|it| it.configuration()) {
-                let members = configuration.members.as_shared();
-                let changed = members
-                    .iter()
-                    .enumerate()
-                    .filter(|(index, it)| previous.get(*index) != Some(*it));
-                let auditor_keys = configuration.auditors.iter().map(|it| &it.key);
-                let new_keys =
-                    (changed.flat_map(|(_, member)| member.iter_keys()).chain(auditor_keys))
-                        .chain(configuration.operators.iter().map(|it| &it.key));
-                keys.extend(new_keys.map(|key| *key.as_bytes()));
-                previous = members;
-            }
-            keys
-        };
-        self.client_keys.get_or_init(list_keys).contains(key.as_bytes())
+        Self { committees: committees.into(), proofs: proofs.into() }
     }
 
     pub fn ledger_id(&self) -> LedgerId {
@@ -238,7 +211,6 @@ impl EpochChain {
                 if !old.is_complete() && (new.is_complete() || !new.is_empty()) {
                     Arc::make_mut(&mut self.committees)[index + 1] = committee;
                     Arc::make_mut(&mut self.proofs)[index] = proof;
-                    self.client_keys = Arc::default();
                 }
                 return Ok(());
             }
@@ -258,7 +230,6 @@ impl EpochChain {
         }
         Arc::make_mut(&mut self.committees).insert(index + 1, committee);
         Arc::make_mut(&mut self.proofs).insert(index, proof);
-        self.client_keys = Arc::default();
         Ok(())
     }
 

@@ -158,7 +158,6 @@ impl EpochChain {
     fn push_epoch(&mut self, committee: Arc<Committee>, proof: Arc<EpochProof>) {
         Arc::make_mut(&mut self.committees).push(committee);
         Arc::make_mut(&mut self.proofs).push(proof);
-        self.client_keys = Arc::default();
     }
 }
 
