@@ -1,4 +1,4 @@
-//! Chooses the node that forwards an origin's batch to one group of a large cluster.
+//! Divides a large cluster into groups, and chooses the node that forwards a batch to each.
 //!
 //! A block waits for its slowest batch, so one overloaded relay delays its whole group. The groups
 //! therefore have equally many fast nodes, which take turns.
@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use nuvale_types::NodeId;
 
-use super::Roles;
+use super::{Roles, Route};
 
 /// An origin uses one more relay per group for each this many bytes of a batch, so that many nodes
 /// share the copies under load, and only the fastest have to without.
@@ -19,40 +19,8 @@ const SUSPENSION_FACTOR: u64 = 8;
 const MAX_SUSPENSION_BATCH_COUNT: u64 = 1 << 18;
 
 /// Origins and relays then send about equally many copies of a batch.
-pub fn count_groups(node_count: usize) -> usize {
+fn count_groups(node_count: usize) -> usize {
     node_count.isqrt()
-}
-
-/// Nodes with the same [`Roles`] form the same groups.
-#[derive(Debug, Default)]
-pub struct RelayGroup {
-    /// The preferred relays, fastest first, then the slow nodes, then the nodes with a role.
-    pub node_ids: Vec<NodeId>,
-    preferred_count: usize,
-}
-
-/// Divides `node_ids` without the leader into groups whose sizes differ by at most one.
-pub fn form_groups(node_ids: &[NodeId], roles: Option<&Roles>) -> Vec<RelayGroup> {
-    let get_rank = |node_id: NodeId| {
-        let Some(roles) = roles else { return (false, false, 0) };
-        let index = roles.relay_ids.iter().position(|relay_id| *relay_id == node_id);
-        (
-            roles.has_role(node_id),
-            index.is_none() && !roles.relay_ids.is_empty(),
-            index.unwrap_or(0),
-        )
-    };
-    let followers = node_ids.iter().filter(|id| roles.is_none_or(|roles| roles.leader_id != **id));
-    let mut ranked: Vec<_> = followers.map(|node_id| (get_rank(*node_id), *node_id)).collect();
-    ranked.sort_unstable();
-    let group_count = count_groups(node_ids.len());
-    let mut groups = Vec::from_iter((0..group_count).map(|_| RelayGroup::default()));
-    for (index, ((has_role, is_slow, _), node_id)) in ranked.into_iter().enumerate() {
-        let group = &mut groups[index % group_count];
-        group.node_ids.push(node_id);
-        group.preferred_count += usize::from(!has_role && !is_slow);
-    }
-    groups
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -93,42 +61,88 @@ impl Suspensions {
         }
     }
 
-    /// The index of the first batch from `batch_index` on that `node_id` may relay.
-    fn get_end_index(&self, node_id: NodeId, batch_index: u64) -> u64 {
-        self.0.get(&node_id).map_or(0, |suspension| suspension.end_index).max(batch_index)
+    fn is_suspended(&self, node_id: NodeId, batch_index: u64) -> bool {
+        self.0.get(&node_id).is_some_and(|suspension| batch_index < suspension.end_index)
     }
 }
 
-#[derive(Clone, Copy, Debug)]
-pub struct RelayedBatch {
-    pub origin: NodeId,
-    pub is_from_ingress: bool,
-    /// Among the batches of its origin.
-    pub index: u64,
-    pub bytes: usize,
+/// In descending order of fitness to relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    Preferred,
+    Slow,
+    HasRole,
+    Suspended,
 }
 
-impl RelayGroup {
-    /// Takes turns among the first preferred relays. Each that is suspended or not usable is replaced by
-    /// the next node of the group, so that the load of the others stays the same.
-    pub fn choose_relay(
+/// The nodes that get one origin's batches through relays: all but that origin and the leader.
+#[derive(Debug)]
+pub struct Recipients {
+    /// By class, and then fastest first.
+    nodes: Vec<(Class, NodeId)>,
+    pub group_count: usize,
+    origin: NodeId,
+    is_origin_ingress: bool,
+}
+
+impl Recipients {
+    pub fn new(node_ids: &[NodeId], origin: NodeId, roles: Option<&Roles>) -> Self {
+        let get_rank = |node_id: NodeId| match roles {
+            Some(roles) if roles.has_role(node_id) => (Class::HasRole, 0),
+            Some(Roles { relay_ids, .. }) if !relay_ids.is_empty() => {
+                let index = relay_ids.iter().position(|relay_id| *relay_id == node_id);
+                index.map_or((Class::Slow, 0), |index| (Class::Preferred, index))
+            }
+            _ => (Class::Preferred, 0),
+        };
+        let is_recipient =
+            |id: &NodeId| *id != origin && roles.is_none_or(|it| it.leader_id != *id);
+        let recipients = node_ids.iter().copied().filter(is_recipient);
+        let mut ranked: Vec<_> = recipients.map(|id| (get_rank(id), id)).collect();
+        ranked.sort_unstable();
+        Self {
+            nodes: ranked.into_iter().map(|((class, _), node_id)| (class, node_id)).collect(),
+            group_count: count_groups(node_ids.len()),
+            origin,
+            is_origin_ingress: roles.is_some_and(|roles| roles.is_ingress(origin)),
+        }
+    }
+
+    /// Deals the connected nodes to the groups in turn, so origins with the same roles form nearly the
+    /// same groups, and one slow relay delays less than a third of the nodes.
+    pub fn route_batch(
         &self,
-        batch: RelayedBatch,
+        (batch_index, batch_bytes): (u64, usize),
         suspensions: &Suspensions,
-        is_usable: impl Fn(NodeId) -> bool,
-    ) -> Option<NodeId> {
-        let mut usable: Vec<_> = (self.node_ids.iter())
-            .filter(|node_id| **node_id != batch.origin && is_usable(**node_id))
-            .map(|node_id| (suspensions.get_end_index(*node_id, batch.index), *node_id))
-            .collect();
-        let (lowest_end_index, _) = *usable.iter().min()?;
-        usable.retain(|(end_index, _)| *end_index == lowest_end_index);
-        usable.truncate(self.preferred_count.max(1));
-        let relay_count = (1 + batch.bytes / BATCH_BYTES_PER_RELAY).min(usable.len());
-        let origin_index = usize::from(batch.origin.0);
-        let turn_index = (origin_index + batch.index as usize) % relay_count;
-        // Any number of other nodes can have writers, so they must not all use the same relays.
-        let first_index = if batch.is_from_ingress { 0 } else { origin_index };
-        Some(usable[(first_index + turn_index) % usable.len()].1)
+        is_connected: impl Fn(NodeId) -> bool,
+    ) -> Vec<Route> {
+        let count_preferred =
+            |nodes: &[_]| nodes.partition_point(|(class, _)| *class == Class::Preferred);
+        let mut nodes: Vec<_> =
+            self.nodes.iter().copied().filter(|it| is_connected(it.1)).collect();
+        // Slow nodes replace suspended ones only to keep the load of the others within one and a half times.
+        let min_relay_count = 2 * count_preferred(&nodes) / 3;
+        for node in nodes.iter_mut().filter(|it| suspensions.is_suspended(it.1, batch_index)) {
+            node.0 = Class::Suspended;
+        }
+        nodes.sort_by_key(|(class, _)| *class);
+        let relay_count = count_preferred(&nodes).max(min_relay_count);
+        let route_to_group = |group_index: usize| {
+            let members = nodes.iter().skip(group_index).step_by(self.group_count);
+            let mut forward_to: Vec<_> = members.map(|(_, node_id)| *node_id).collect();
+            let max_count =
+                relay_count.saturating_sub(group_index).div_ceil(self.group_count).max(1);
+            let used_count = (1 + batch_bytes / BATCH_BYTES_PER_RELAY).min(max_count);
+            let origin_index = usize::from(self.origin.0);
+            // Any number of other nodes can have writers, so they must not all use the same relays.
+            let first_index = if self.is_origin_ingress { 0 } else { origin_index };
+            let turn_index = (origin_index + batch_index as usize) % used_count;
+            let node_id = forward_to.remove((first_index + turn_index) % max_count);
+            // The last node is likely to have a role, and then clients wait for it.
+            let shift_count = forward_to.len().min(1);
+            forward_to.rotate_right(shift_count);
+            Route { node_id, forward_to }
+        };
+        (0..self.group_count.min(nodes.len())).map(route_to_group).collect()
     }
 }

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use nuvale_types::{Digest, NodeId};
 
-use super::relay::{RelayGroup, RelayedBatch, Suspensions, count_groups, form_groups};
+use super::relay::{Recipients, Suspensions};
 use super::{Roles, is_large_cluster};
 
 /// For how many of its latest batches an origin remembers the relays.
@@ -35,12 +35,11 @@ struct SentBatch {
 #[derive(Debug, Default)]
 pub struct Routes {
     own_id: NodeId,
-    is_ingress: bool,
     node_ids: Vec<NodeId>,
     /// Unless this node leads.
     leader_id: Option<NodeId>,
-    /// Empty unless batches are relayed.
-    groups: Vec<RelayGroup>,
+    /// Set if batches are relayed.
+    recipients: Option<Recipients>,
     suspensions: Suspensions,
     batch_count: u64,
     /// Newest first.
@@ -51,16 +50,15 @@ impl Routes {
     /// `node_ids` is the same on every node. `relay_batches` overrides the choice by cluster size.
     pub fn new(node_ids: &[NodeId], own_id: NodeId, relay_batches: Option<bool>) -> Self {
         let is_relaying = relay_batches.unwrap_or(is_large_cluster(node_ids.len()));
-        let groups = if is_relaying { form_groups(node_ids, None) } else { Vec::new() };
-        Self { own_id, node_ids: node_ids.to_vec(), groups, ..Self::default() }
+        let recipients = is_relaying.then(|| Recipients::new(node_ids, own_id, None));
+        Self { own_id, node_ids: node_ids.to_vec(), recipients, ..Self::default() }
     }
 
     pub fn set_roles(&mut self, roles: &Roles) {
-        if !self.groups.is_empty() {
+        if let Some(recipients) = &mut self.recipients {
             let is_peer = |id: &NodeId| *id != self.own_id && self.node_ids.contains(id);
             self.leader_id = Some(roles.leader_id).filter(is_peer);
-            self.is_ingress = roles.is_ingress(self.own_id);
-            self.groups = form_groups(&self.node_ids, Some(roles));
+            *recipients = Recipients::new(&self.node_ids, self.own_id, Some(roles));
         }
     }
 
@@ -72,27 +70,12 @@ impl Routes {
         is_connected: impl Fn(NodeId) -> bool,
     ) -> Vec<Route> {
         let route_directly = |&node_id| Route { node_id, forward_to: Vec::new() };
-        let Self { own_id, suspensions, batch_count, .. } = &*self;
-        if self.groups.is_empty() {
-            return self.node_ids.iter().filter(|id| *id != own_id).map(route_directly).collect();
-        }
-        let batch = RelayedBatch {
-            origin: *own_id,
-            is_from_ingress: self.is_ingress,
-            index: *batch_count,
-            bytes: batch_bytes,
+        let Some(recipients) = &self.recipients else {
+            let peer_ids = self.node_ids.iter().filter(|node_id| **node_id != self.own_id);
+            return peer_ids.map(route_directly).collect();
         };
-        let route_to_group = |group: &RelayGroup| {
-            let node_id = group.choose_relay(batch, suspensions, &is_connected)?;
-            let is_recipient = |id: &NodeId| ![*own_id, node_id].contains(id) && is_connected(*id);
-            let mut forward_to: Vec<_> =
-                group.node_ids.iter().copied().filter(is_recipient).collect();
-            // The last node is likely to have a role, and then clients wait for it.
-            let shift_count = forward_to.len().min(1);
-            forward_to.rotate_right(shift_count);
-            Some(Route { node_id, forward_to })
-        };
-        let mut routes: Vec<_> = self.groups.iter().filter_map(route_to_group).collect();
+        let batch = (self.batch_count, batch_bytes);
+        let mut routes = recipients.route_batch(batch, &self.suspensions, is_connected);
         let tracked = routes.iter().map(|route| (route.clone(), route.forward_to.len()));
         self.sent_batches.truncate(MAX_TRACKED_BATCHES - 1);
         self.sent_batches.push_front(SentBatch { digest, routes: tracked.collect() });
@@ -104,10 +87,7 @@ impl Routes {
 
     /// Bounds the copies of one batch that a peer can make this node send.
     pub fn get_max_forward_count(&self) -> usize {
-        match self.groups.is_empty() {
-            true => 0,
-            false => self.node_ids.len().div_ceil(count_groups(self.node_ids.len())),
-        }
+        self.recipients.as_ref().map_or(0, |it| self.node_ids.len().div_ceil(it.group_count))
     }
 
     /// `peer` has had to fetch the batch `digest` from this node. Slow recipients also fetch what a

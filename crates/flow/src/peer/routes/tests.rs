@@ -96,6 +96,13 @@ fn a_busy_origin_leaves_silent_relays_that_are_most_of_their_group() {
 }
 
 #[test]
+fn congestion_that_delays_every_relay_leaves_most_of_them_in_use() {
+    let mut routes = build_routes(31, ORIGIN);
+    list_lost_batches(&mut routes, &Vec::from_iter((0..31).map(NodeId)), 100);
+    assert_eq!(collect_relays(&mut routes, LARGE_BATCH_BYTES).len(), 20);
+}
+
+#[test]
 fn a_silent_relay_is_tried_again_at_growing_intervals() {
     let lost_indexes = list_lost_batches(&mut build_routes(31, ORIGIN), &[NodeId(9)], 10_000);
     assert!(matches!(lost_indexes[..], [0..8, 512..530, 4608..4640]), "{lost_indexes:?}");
