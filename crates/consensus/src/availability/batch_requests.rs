@@ -7,6 +7,7 @@ use nuvale_types::limits::MAX_BLOCK_BATCHES;
 use nuvale_types::{Digest, NodeId};
 
 use super::Pool;
+use super::duplicates::DuplicateDebt;
 use super::inbound_link::InboundLink;
 use crate::environment::Environment;
 use crate::timers::Timer;
@@ -21,6 +22,7 @@ const MAX_QUEUED_OFFERS: usize = MAX_BLOCK_BATCHES;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct BatchRequests {
     pub link: InboundLink,
+    pub duplicates: DuplicateDebt,
     /// The requested batches. A request has failed once a probe of this time is echoed on an idle link.
     echo_times: BTreeMap<Digest, Timestamp>,
     echo_requested_at: Timestamp,
@@ -52,6 +54,7 @@ impl BatchRequests {
         response_delay: Duration,
         environment: &mut Environment,
     ) {
+        self.duplicates.record_request(&digests);
         let echo_at = environment.now() + response_delay;
         environment.timers.is_due(Timer::Fetch, echo_at);
         self.echo_times.extend(digests.iter().map(|digest| (*digest, echo_at)));

@@ -87,7 +87,11 @@ impl Fetcher {
             self.progressed_at = now;
         }
         self.attempts.retain(|item, _| missing.contains_key(item));
-        let delay = get_fetch_delay(demand, &config.settings);
+        let is_congested = config.settings.vote_routing != VoteRouting::All
+            && demand.has_view_started
+            && requests.duplicates.is_exceeded();
+        let delay = get_fetch_delay(demand, &config.settings)
+            .max(config.settings.retry_interval * u32::from(is_congested));
         let first_retry = delay.max(config.settings.retry_interval / 2);
         let backoff = Backoff::new(first_retry, MAX_BACKOFF_FACTOR * first_retry);
         for (item, holder) in missing {
@@ -102,7 +106,7 @@ impl Fetcher {
                 due_at: now + delay.min(max_delay),
             });
             // No commit waits for a node that lags. While its backlog moves, copies would only add to it.
-            if matches!(item, Missing::BatchesOf((height, _)) if height <= chain.get_certified_height())
+            if matches!(item, Missing::BatchesOf((height, _)) if is_congested || height <= chain.get_certified_height())
             {
                 attempt.due_at = attempt.due_at.max(self.progressed_at + delay);
             }

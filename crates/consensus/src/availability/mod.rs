@@ -2,6 +2,7 @@
 
 mod batch_requests;
 mod confirmation;
+mod duplicates;
 mod fetch;
 mod inbound_link;
 mod pool;
@@ -125,6 +126,8 @@ impl Availability {
         if sender == self.config.node_id {
             self.sampler.record_own_batch(&self.config, environment.now());
         }
+        let is_duplicate = self.pool.find_batch(&batch.digest()).is_some();
+        self.batch_requests.duplicates.record_batch(batch, is_duplicate);
         self.insert_batch(sender, batch.clone(), environment);
     }
 
