@@ -13,6 +13,6 @@ pub use backlog::{Backlog, BacklogMeter};
 pub use channel::Channel;
 pub use input_queue::{ConnectionId, InputQueue};
 pub use intervals::{SendInterval, get_ping_interval, is_large_cluster};
-pub use outbox::{Outbox, OutboxFull, Urgency};
+pub use outbox::{Outbox, OutboxFull};
 pub use roles::Roles;
 pub use routes::{Route, Routes};

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use nuvale_consensus::Input;
 use nuvale_flow::limits::{MAX_QUEUED_PEER_BYTES, MAX_READS_PER_PEER};
-use nuvale_flow::peer::{Channel, Urgency};
+use nuvale_flow::peer::Channel;
 use nuvale_types::{NodeId, NodeIdentity, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -144,7 +144,7 @@ impl Link {
     /// Without a connection, the frame is lost.
     pub fn send_frame(&self, channel: Channel, frame: Frame) {
         if let Some(socket) = self.find_socket(channel) {
-            socket.queue_frame(frame, Urgency::Immediate);
+            socket.queue_frame(frame);
             socket.flush_frames();
         }
     }

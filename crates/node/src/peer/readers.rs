@@ -130,9 +130,6 @@ pub struct PeerReaders {
     stage: PayloadStage,
     /// Wakes this loop when a full queue has space again. A loop that drops its own permits needs none.
     mailbox: Option<ReaderMailbox>,
-    /// The sockets for which this thread has queued batches to forward, and when one is next due.
-    forwarding_sockets: Vec<Arc<PeerSocket>>,
-    forward_time: Option<Instant>,
     is_relay: bool,
 }
 
@@ -187,20 +184,14 @@ impl PeerReaders {
             }
         }
         failures.into_iter().for_each(|(on_failure, error)| drop(on_failure.send(error)));
-        self.flush_forwarded_batches();
     }
 
     fn read_connection(&mut self, key: usize, turn: &mut Turn) -> anyhow::Result<()> {
         let (frames, permit) = self.readers[key].read_frames(self.mailbox.clone())?;
         let backlog = self.readers[key].poll_backlog();
-        let OpenConnection { link, inbound, .. } = &self.readers[key].connection;
+        let OpenConnection { link, inbound, channel, socket, .. } = &self.readers[key].connection;
         if !link.is_retired() && (!frames.is_empty() || backlog.is_some()) {
-            if inbound.forward_batches(&frames, &mut self.forwarding_sockets) {
-                self.is_relay = true;
-                self.flush_forwarded_batches();
-            }
-            let OpenConnection { link, inbound, channel, socket, .. } =
-                &self.readers[key].connection;
+            self.is_relay |= inbound.forward_batches(&frames);
             let arrivals = inbound.decode_frames(link, *channel, socket, frames)?;
             let (connection_id, inputs) = ((link.peer_id, *channel), Vec::from_iter(backlog));
             turn.arrivals_by_peer.push((link.peer_id, arrivals));
@@ -211,15 +202,6 @@ impl PeerReaders {
         Ok(())
     }
 
-    fn flush_forwarded_batches(&mut self) {
-        self.forward_time = None;
-        self.forwarding_sockets.retain(|socket| {
-            let due_time = socket.flush_frames();
-            self.forward_time = self.forward_time.into_iter().chain(due_time).min();
-            due_time.is_some()
-        });
-    }
-
     /// Whether this loop has ever forwarded a batch.
     pub fn is_relay(&self) -> bool {
         self.is_relay
@@ -228,7 +210,7 @@ impl PeerReaders {
     /// When to call [`PeerReaders::read_connections`] if no socket becomes ready.
     pub fn get_deadline(&self) -> Option<Instant> {
         let is_due = self.readers.iter().any(|(_, reader)| reader.is_due());
-        is_due.then(Instant::now).or(self.forward_time)
+        is_due.then(Instant::now)
     }
 }
 

@@ -1,11 +1,10 @@
 //! One open connection to a peer. The thread that has a frame writes it, so sending wakes no other thread.
 
 use std::io;
-use std::time::Instant;
 
 use nuvale_api::event_loop::{Registry, Token};
 use nuvale_api::tls::{FrameBuffer, TlsSocket};
-use nuvale_flow::peer::{Outbox, Urgency};
+use nuvale_flow::peer::Outbox;
 use parking_lot::Mutex;
 use std::sync::Arc;
 
@@ -20,17 +19,11 @@ struct State {
 pub struct PeerSocket {
     state: Mutex<State>,
     metrics: Arc<Metrics>,
-    /// The origin of the outbox's timestamps.
-    created_at: Instant,
 }
 
 impl PeerSocket {
     pub fn new(socket: TlsSocket, metrics: Arc<Metrics>) -> Self {
-        Self {
-            state: State { socket, outbox: Outbox::default() }.into(),
-            metrics,
-            created_at: Instant::now(),
-        }
+        Self { state: State { socket, outbox: Outbox::default() }.into(), metrics }
     }
 
     pub fn register(&self, registry: &Registry, token: Token) -> io::Result<()> {
@@ -42,9 +35,9 @@ impl PeerSocket {
     }
 
     /// Drops the frame if the outbox is full.
-    pub fn queue_frame(&self, frame: Frame, urgency: Urgency) {
+    pub fn queue_frame(&self, frame: Frame) {
         let encoded_bytes = frame.get_encoded_bytes();
-        if self.state.lock().outbox.push_frame(frame, encoded_bytes, urgency).is_err() {
+        if self.state.lock().outbox.push_frame(frame, encoded_bytes).is_err() {
             self.metrics.dropped_frames.inc();
         }
     }
@@ -53,23 +46,28 @@ impl PeerSocket {
         self.state.lock().outbox = Outbox::default();
     }
 
-    /// Writes the frames that are due, until the socket is full. Its reader calls this again when there
-    /// is room. Returns when coalesced frames are due.
-    pub fn flush_frames(&self) -> Option<Instant> {
-        let (State { socket, outbox }, mut frames) = (&mut *self.state.lock(), Vec::new());
+    /// Writes the queued frames until the socket is full. Its reader calls this again when there is room.
+    pub fn flush_frames(&self) {
+        let State { socket, outbox } = &mut *self.state.lock();
+        if self.write_frames(socket, outbox).is_err() {
+            socket.shut_down();
+        }
+    }
+
+    fn write_frames(&self, socket: &mut TlsSocket, outbox: &mut Outbox<Frame>) -> io::Result<()> {
+        let mut frames = Vec::new();
         loop {
-            socket.flush_bytes().inspect_err(|_| socket.shut_down()).ok()?;
-            let wake_time = outbox.get_wake_time().filter(|_| !socket.has_queued_bytes())?;
-            outbox.poll_frames(self.created_at.elapsed(), &mut frames);
-            if frames.is_empty() {
-                return Some(self.created_at + wake_time);
+            socket.flush_bytes()?;
+            if socket.has_queued_bytes() || outbox.is_empty() {
+                return Ok(());
             }
+            outbox.poll_frames(&mut frames);
             self.metrics.socket_writes.inc();
             self.metrics.sent_frames.inc_by(frames.len() as u64);
             for frame in frames.drain(..) {
                 let (header, body) = frame.encode_parts();
                 self.metrics.sent_bytes.inc_by((header.len() + body.len()) as u64);
-                socket.queue_bytes([&header, body]).inspect_err(|_| socket.shut_down()).ok()?;
+                socket.queue_bytes([&header, body])?;
             }
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use nuvale_consensus::{Envelope, Recipients};
-use nuvale_flow::peer::{Channel, Roles, Route, Routes, Urgency};
+use nuvale_flow::peer::{Channel, Roles, Route, Routes};
 use nuvale_types::encoding::encode;
 use nuvale_types::{Batch, Committee, NodeId, NodeIdentity, PublicKey};
 use parking_lot::{Mutex, RwLock};
@@ -16,7 +16,6 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::frame::Frame;
 use super::link::Link;
 use super::origin_tag::OriginTag;
-use super::socket::PeerSocket;
 
 #[derive(Default)]
 struct Topology {
@@ -78,26 +77,15 @@ impl Peers {
         }
     }
 
-    /// The caller must flush `sockets`, to which this adds those that it has queued the batch for.
-    pub(super) fn forward_batch(
-        &self,
-        tags: &[(NodeId, OriginTag)],
-        encoded: &Bytes,
-        sockets: &mut Vec<Arc<PeerSocket>>,
-    ) {
+    pub(super) fn forward_batch(&self, tags: &[(NodeId, OriginTag)], encoded: &Bytes) {
         let (topology, delay) = (self.topology.read(), *self.relay_delay.lock());
         let max_count = topology.routes.lock().get_max_forward_count();
         for (node_id, tag) in tags.iter().take(max_count) {
             let Some(link) = topology.links.get(node_id).cloned() else { continue };
             let frame = Frame::RelayedBatch(*tag, encoded.clone());
-            if delay.is_zero()
-                && let Some(socket) = link.find_socket(Channel::Payload)
-            {
-                socket.queue_frame(frame, Urgency::Immediate);
-                if !sockets.iter().any(|known| Arc::ptr_eq(known, &socket)) {
-                    sockets.push(socket);
-                }
-            } else if !delay.is_zero() && delay < Duration::MAX {
+            if delay.is_zero() {
+                link.send_frame(Channel::Payload, frame);
+            } else if delay < Duration::MAX {
                 tokio::spawn(
                     tokio::time::sleep(delay)
                         .map(move |()| link.send_frame(Channel::Payload, frame)),

@@ -12,9 +12,7 @@ use nuvale_types::NodeId;
 use super::inbound::read_frames;
 use super::peers::Peers;
 use super::resources::Resources;
-use crate::timed::executor::{
-    Queue, Signal, read_time, round_to_tick, run_with_timeout, sleep_for, spawn_task,
-};
+use crate::timed::executor::{Queue, Signal, read_time, run_with_timeout, sleep_for, spawn_task};
 use crate::timed::network::{Socket, connect_tls};
 use crate::timed::protocol::Frame;
 
@@ -133,14 +131,13 @@ impl Links {
         let (link, costs) = (self.peers.get_link(peer, channel), self.resources.get_costs());
         let (signal, mut frames) = (link.writer_signal.borrow().clone(), Vec::new());
         loop {
-            let wake_time = link.outbox.borrow().as_ref().and_then(Outbox::get_wake_time);
-            if wake_time.is_none_or(|time| time > read_time()) {
-                signal.wait_until(wake_time.map(round_to_tick)).await;
+            if link.outbox.borrow().as_ref().is_none_or(Outbox::is_empty) {
+                signal.wait_until(None).await;
                 continue;
             }
             let mut thread = self.resources.get_threads(channel).acquire_thread().await;
             if let Some(outbox) = &mut *link.outbox.borrow_mut() {
-                outbox.poll_frames(read_time(), &mut frames);
+                outbox.poll_frames(&mut frames);
             }
             let bytes = frames.iter().map(Frame::get_encoded_bytes).sum();
             thread.spend_time(costs.copy_byte_ns * bytes as f64 + costs.get_write_ns(bytes)).await;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use nuvale_consensus::{Envelope, Message, Recipients};
 use nuvale_flow::limits::MAX_READS_PER_PEER;
-use nuvale_flow::peer::{Channel, Outbox, OutboxFull, Roles, Route, Routes, Urgency};
+use nuvale_flow::peer::{Channel, Outbox, OutboxFull, Roles, Route, Routes};
 use nuvale_types::{Batch, NodeId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -70,7 +70,7 @@ impl Peers {
     }
 
     pub fn send_ping(&self, peer: NodeId, channel: Channel) {
-        self.push_frame(peer, channel, Frame::Ping, Urgency::Immediate);
+        self.push_frame(peer, channel, Frame::Ping);
     }
 
     pub fn send_message(&self, recipients: Recipients, envelope: Envelope) {
@@ -83,7 +83,7 @@ impl Peers {
             Recipients::All => 0..self.links.len() as u16,
         };
         for node_id in node_ids.map(NodeId).filter(|it| !is_live_traffic || self.is_live(it)) {
-            self.push_frame(node_id, channel, frame.clone(), Urgency::Immediate);
+            self.push_frame(node_id, channel, frame.clone());
         }
     }
 
@@ -104,7 +104,7 @@ impl Peers {
         };
         for Route { node_id, forward_to } in routes {
             let frame = Frame::Batch { hop: Hop::First { forward_to }, batch: batch.clone() };
-            self.push_frame(node_id, Channel::Payload, frame, Urgency::Immediate);
+            self.push_frame(node_id, Channel::Payload, frame);
         }
     }
 
@@ -123,8 +123,7 @@ impl Peers {
         for &node_id in forward_to {
             let frame = Frame::Batch { hop: Hop::Second { origin: sender }, batch: batch.clone() };
             let peers = self.clone();
-            let send =
-                move || peers.push_frame(node_id, Channel::Payload, frame, Urgency::Immediate);
+            let send = move || peers.push_frame(node_id, Channel::Payload, frame);
             match self.relay_delay.get() {
                 Duration::ZERO => send(),
                 Duration::MAX => {}
@@ -133,12 +132,11 @@ impl Peers {
         }
     }
 
-    fn push_frame(&self, peer: NodeId, channel: Channel, frame: Frame, urgency: Urgency) {
+    fn push_frame(&self, peer: NodeId, channel: Channel, frame: Frame) {
         let (link, encoded_bytes) = (self.get_link(peer, channel), frame.get_encoded_bytes());
         let Some(outbox) = &mut *link.outbox.borrow_mut() else { return };
-        match outbox.push_frame(frame, encoded_bytes, urgency) {
-            Ok(true) => link.writer_signal.borrow().notify(),
-            Ok(false) => {}
+        match outbox.push_frame(frame, encoded_bytes) {
+            Ok(()) => link.writer_signal.borrow().notify(),
             Err(OutboxFull) => self.resources.host.dropped_frame_count.update(|count| count + 1),
         }
     }
