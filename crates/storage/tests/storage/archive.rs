@@ -13,6 +13,7 @@ mod local_damage;
 mod missing_positions;
 mod outage;
 mod sharing;
+mod signed_losses;
 mod times;
 mod transfers;
 
