@@ -42,7 +42,8 @@ pub struct JoinSettings {
     pub enabled: bool,
     /// A node that lacks fewer entries catches up block by block.
     pub min_lag_entries: NonZeroU64,
-    pub history_bytes_per_second: NonZeroU64,
+    /// By default it follows the commit latency.
+    pub history_bytes_per_second: Option<NonZeroU64>,
 }
 
 impl Default for JoinSettings {
@@ -50,7 +51,7 @@ impl Default for JoinSettings {
         Self {
             enabled: true,
             min_lag_entries: const { NonZeroU64::new(250_000).unwrap() },
-            history_bytes_per_second: const { NonZeroU64::new(100_000_000).unwrap() },
+            history_bytes_per_second: None,
         }
     }
 }

@@ -233,6 +233,8 @@ async fn an_unreachable_node_loses_its_vote_although_no_copy_passes_the_check() 
     let mut cluster = start_with_unread_entry().await;
     cluster.kill_nodes(&[NODE]).unwrap();
     [0, 1, 2, 4].into_iter().for_each(|node_id| drop(alter_unread_payload(&cluster, node_id)));
+    // A removal counts only the damage that the nodes have found.
+    cluster.invoke_as_operator("status --verify --timeout 5s").run().await.expect_exit_code(1);
     let submit = cluster.invoke_as_operator("configuration submit --timeout 5s change.json");
     submit.expect_error(1, "--demote").await;
     fs::remove_file(cluster.resolve_path("change.json")).unwrap();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Header, Height, NodeId};
 
-use self::rate::CatchUpRate;
+pub use self::rate::CatchUpRate;
 use crate::core::{Chain, get_ref_key};
 use crate::environment::Environment;
 use crate::transfer::{BlockFetcher, FetchedCommit, measure_item};

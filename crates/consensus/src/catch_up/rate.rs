@@ -18,7 +18,7 @@ const DECREASE_FACTOR: f64 = 0.8;
 const LATENCY_FACTOR: f64 = 1.5;
 
 #[derive(Clone, Debug)]
-pub(super) struct CatchUpRate {
+pub struct CatchUpRate {
     bytes_per_second: f64,
     min_latencies: BTreeMap<NodeId, Duration>,
     /// The peer that was asked last, until it has reported.
@@ -53,10 +53,16 @@ impl CatchUpRate {
         if latency > min_latency.mul_f64(LATENCY_FACTOR).max(settings.commit_allowance) {
             self.bytes_per_second =
                 (self.bytes_per_second * DECREASE_FACTOR).max(MIN_BYTES_PER_SECOND);
-        } else if self.is_exhausted {
-            self.bytes_per_second *= INCREASE_FACTOR;
+        } else {
+            self.raise_if_exhausted();
         }
         self.is_exhausted = false;
+    }
+
+    pub fn raise_if_exhausted(&mut self) {
+        if std::mem::take(&mut self.is_exhausted) {
+            self.bytes_per_second *= INCREASE_FACTOR;
+        }
     }
 }
 
