@@ -10,8 +10,9 @@ use crate::limits::PING_INTERVAL;
 const MIN_LARGE_CLUSTER_NODES: usize = 20;
 /// About the commit latency of a small cluster with idle processors. Only the excess is a queue.
 const UNLOADED_LATENCY: Duration = Duration::from_millis(3);
-/// The part of it that a vote's write takes.
-const UNLOADED_WRITE_LATENCY: Duration = Duration::from_millis(1);
+/// Up to this interval, the leader proposes only twice per latency. Each block costs every node two
+/// synchronous writes, which is most of its work at low rates: see `journal/vote-writes.md`.
+const LIGHT_LOAD_BLOCK_INTERVAL: Duration = Duration::from_millis(2);
 const SMALL_CLUSTER_SENDS_PER_LATENCY: u32 = 4;
 const MAX_SMALL_CLUSTER_INTERVAL: Duration = Duration::from_millis(4);
 /// Each channel but [`Channel::Control`] pings at most this many peers per `PING_INTERVAL`.
@@ -32,13 +33,15 @@ pub enum SendInterval {
 
 impl SendInterval {
     pub fn get_duration(self, node_count: usize, commit_latency: Duration) -> Duration {
-        let unloaded_latency = match self {
-            _ if is_large_cluster(node_count) => return Duration::ZERO,
-            Self::Batch => UNLOADED_LATENCY,
-            Self::Block => UNLOADED_WRITE_LATENCY,
+        let interval = match self {
+            _ if is_large_cluster(node_count) => Duration::ZERO,
+            Self::Batch => {
+                commit_latency.saturating_sub(UNLOADED_LATENCY) / SMALL_CLUSTER_SENDS_PER_LATENCY
+            }
+            Self::Block => (commit_latency / SMALL_CLUSTER_SENDS_PER_LATENCY)
+                .max(LIGHT_LOAD_BLOCK_INTERVAL.min(commit_latency / 2)),
         };
-        (commit_latency.saturating_sub(unloaded_latency) / SMALL_CLUSTER_SENDS_PER_LATENCY)
-            .min(MAX_SMALL_CLUSTER_INTERVAL)
+        interval.min(MAX_SMALL_CLUSTER_INTERVAL)
     }
 }
 
