@@ -9,7 +9,7 @@ use std::io::ErrorKind::{
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -40,6 +40,8 @@ pub struct Cluster(Arc<SharedState>);
 
 struct SharedState {
     certificates: RwLock<Arc<CertificateCache>>,
+    /// Of the newest epoch. Each append reads it, and would contend for the lock of `certificates`.
+    max_entry_bytes: AtomicU32,
     epoch_verification: tokio::sync::Mutex<()>,
     epoch_file: Option<EpochFile>,
     health: ClusterHealth,
@@ -88,6 +90,7 @@ impl Cluster {
         nodes.for_each(|node| nuvale_api::resolver::prefetch_address(&node.client_address));
         Self(Arc::new(SharedState {
             health: ClusterHealth::new(epochs.current().clone()),
+            max_entry_bytes: epochs.current().configuration().limits.max_entry_bytes.into(),
             certificates: RwLock::new(Arc::new(CertificateCache::new(epochs))),
             epoch_verification: tokio::sync::Mutex::default(),
             epoch_file: epoch_file.map(|path| EpochFile {
@@ -123,7 +126,7 @@ impl Cluster {
 
     /// The limit of the newest verified epoch.
     pub fn get_max_entry_bytes(&self) -> usize {
-        self.0.certificates.read().epochs.current().configuration().limits.max_entry_bytes as usize
+        self.0.max_entry_bytes.load(Ordering::Relaxed) as usize
     }
 
     /// Verifies `proof` and adds the epoch that it starts, unless that epoch is known. Blocks on the
@@ -148,6 +151,8 @@ impl Cluster {
             self.0.health.set_committee(epochs.current().clone());
         }
         if get_extent(&epochs) > get_extent(&certificates.epochs) {
+            let limits = &epochs.current().configuration().limits;
+            self.0.max_entry_bytes.store(limits.max_entry_bytes, Ordering::Relaxed);
             *certificates = Arc::new(CertificateCache::new(epochs));
         }
     }
