@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use nuvale_setup::ClusterSpecification;
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_testkit::local_cluster::copy_directory;
-use nuvale_types::NodeId;
+use nuvale_types::{FormatVersion, NodeId};
 use serde_json::Value;
 
 use super::disaster::{format_export, format_removals, install_plan};
@@ -45,7 +46,18 @@ struct PendingRemoval {
 
 /// Four of seven nodes survive with a pending change that removes three of them.
 async fn prepare_pending_removal() -> PendingRemoval {
-    let mut cluster = TestCluster::create(7).await;
+    prepare_pending_removal_in(FormatVersion::LATEST).await
+}
+
+async fn prepare_pending_removal_in(format_version: FormatVersion) -> PendingRemoval {
+    let specification = ClusterSpecification {
+        node_count: 7,
+        member_count: 4,
+        test_ledger: true,
+        format_version,
+        ..Default::default()
+    };
+    let mut cluster = TestCluster::create_from(specification).await;
     // A leader change on a loaded machine could not complete once the quorum is lost.
     for node_id in cluster.list_nodes() {
         let settings_file = cluster.get_directory().get_settings_file(node_id);
@@ -117,7 +129,8 @@ async fn recover_with_unproved_epoch(removal: &mut PendingRemoval) {
 /// have saved its proof.
 #[tokio::test]
 async fn a_backup_with_blocks_of_an_unproved_epoch_is_a_signed_loss_and_starts_no_node() {
-    let mut removal = prepare_pending_removal().await;
+    // The change must commit in the block that the backups hold. Four nodes vote for it only without an echo round.
+    let mut removal = prepare_pending_removal_in(FormatVersion::V1).await;
     let cluster = &mut removal.cluster;
     let survivor_ids = cluster.list_nodes().into_iter().filter(|id| !removal.lost_ids.contains(id));
     let parts = [StatePart::Data, StatePart::Counter];
