@@ -37,6 +37,12 @@ Each design record has the problem, every option that was tried with its numbers
 - [Draining the backlog of an outage](outage-recovery.md)
 - [What the fixes cost together](cost-of-fixes.md)
 
+## Keys
+
+- [Signers](signers.md)
+- [Small proofs after many rotations](small-proofs.md)
+- [The security log, and blocking a key](security-log.md)
+
 ## Time
 
 - [Block times, and proving when](time.md)

@@ -200,7 +200,13 @@ fn add_proofs(epochs: &mut EpochChain, proofs: &[Box<RawValue>]) -> Result<(), F
         Epoch(0) => 0,
         _ => proofs.partition_point(|proof| is_known(proof)).saturating_sub(1),
     };
-    for proof in &proofs[first_index..] {
+    // Comparing the text takes far less than checking its keys and signatures again.
+    let is_verified = |proof: &RawValue| {
+        let newest = epochs.proofs().last().and_then(|newest| to_raw_value(newest).ok());
+        newest.is_some_and(|newest| newest.get() == proof.get())
+    };
+    let verified_count = usize::from(proofs.get(first_index).is_some_and(|it| is_verified(it)));
+    for proof in &proofs[first_index + verified_count..] {
         epochs.extend(parse_json::<Arc<EpochProof>>(proof.get())?)?;
     }
     Ok(())

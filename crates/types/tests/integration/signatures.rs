@@ -137,3 +137,18 @@ proptest! {
         prop_assert!(!verify_batch(&signatures));
     }
 }
+
+#[test]
+fn a_public_key_is_valid_exactly_if_its_encoding_is_canonical_and_its_order_is_large() {
+    for (middle_byte, last_bytes) in [(0, [0, 0x80]), (0xff, [0x7f, 0xff]), (0xff, [0x7e, 0xfe])] {
+        for (first_byte, last_byte) in
+            (0..=u8::MAX).flat_map(|first| last_bytes.map(|last| (first, last)))
+        {
+            let mut bytes = [middle_byte; 32];
+            (bytes[0], bytes[31]) = (first_byte, last_byte);
+            let point = curve25519_dalek::edwards::CompressedEdwardsY(bytes).decompress();
+            let expected = point.is_some_and(|it| !it.is_small_order() && it.compress().0 == bytes);
+            assert_eq!(nuvale_types::PublicKey::from_bytes(&bytes).is_ok(), expected, "{bytes:?}");
+        }
+    }
+}
