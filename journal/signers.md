@@ -21,6 +21,16 @@ inline as before, and pays one comparison.
 
 A failed signature is repeated until the entry's timeout, and not reported at once. An HSM's failover then costs time and no append.
 
+`examples/external_signer.rs` offered 25,000 entries of 1,100 B a second for 10 s, as one member, through a simulated HSM of five sessions with at least 5 ms per signature.
+Seven nodes of a development build shared a 32-core machine that other work overloaded. No entry failed in any run.
+
+| Streams | p50 in ms, three runs | p99 in ms |
+|---|---|---|
+| 1 | 21.0, 21.5, 20.1 | 33, 36, 35 |
+| 16 | 46.7, 47.4, 45.5 | 71, 74, 80 |
+
+Sixteen streams wait for each other's signatures, so a member with a slow HSM should use few.
+
 ## TLS
 
 Rustls signs synchronously, so the HSM certifies an ECDSA key, which nodes already accepted for stock gRPC clients. The certificate library signs synchronously too. It gets a

@@ -28,3 +28,27 @@ Skipping alone would leave one whole member list in each receipt, which is 39 to
   The epoch file therefore keeps whole configurations, one per change of nodes, operators or limits.
 - A client that skips epochs cannot check every reuse of a key (C7). It reports only what its epochs prove, and the nodes refuse the rest. `propose` fetches all epochs when it adds a member, and so does an audit.
 
+## Figures
+
+`benchmarks/key_rotations.py` rotates keys on a live ledger. All runs shared an overloaded 32-core machine.
+
+| Rotations | 0 | 1 | 100 | 1,000 | 2,000 |
+|---|---|---|---|---|---|
+| Self-contained receipt, bytes | 1,787 | 7,569 | 7,510 | 7,787 | 7,922 |
+| Epoch file, bytes | 0 | 39,119 | 40,703 | 46,290 | 46,291 |
+
+That run ended between 2,000 and 3,000 rotations, when one `submit` got no commit within 60 s. The machine's load average was above 400 then, and the nodes' logs were not kept, so the cause is unknown.
+
+`generate_ledger --epoch-count=4001` gives each of 400 members a second key, and rotates it. Its receipt has 8,897 B, and the independent verifier accepts it. The
+table has the CPU time of a command in ms, on a new ledger and on that one. Each figure is the median of 15 alternating runs of an optimized build.
+
+| Command | First series | Second | Third |
+|---|---|---|---|
+| `verify` | 22.5, 22.8 | 19.7, 20.5 | 19.4, 20.8 |
+| `append` | 20.6, 26.7 | 21.6, 29.9 | 24.1, 28.6 |
+
+So `append` takes 1.19 to 1.38 times as long, above the aim of 1.2. The difference does not grow with the rotations: the command loads a second member list, here with 800 keys.
+A profile showed 30% in checks of keys. Half of each check recomputed the key's encoding, which is now a comparison, and the newest proof was verified up to three times, which is now once.
+Those two changes were not timed singly. What remains is one square root per key, which only a key that is decompressed at its first use would save.
+
+An audit of that ledger took 40 s, because it fetches and verifies every epoch.
