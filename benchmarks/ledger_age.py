@@ -96,10 +96,9 @@ class Cluster:
         fields = Path(f"/proc/{self.processes[node_id].pid}/stat").read_text().split()
         return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
 
-    def restart_with_empty_disk(self, node_id: int) -> None:
+    def stop_and_erase_node(self, node_id: int) -> None:
         self.stop_node(node_id)
         shutil.rmtree(self.directory / f"nodes/{node_id}/data")
-        self.start_node(node_id)
 
     def measure_p99_ms(
         self, rate_scale: float, duration_s: int, operation: Callable[[], object] | None = None
@@ -128,6 +127,7 @@ def start_cluster(build: Path, options: list[str], has_archives: bool) -> Iterat
         subprocess.run([build / "examples/generate_ledger", *options], check=True)
         cluster = Cluster(build / "nuvale", Path(directory))
         for node_id in NODE_IDS if has_archives else []:
+            Path(directory, f"archive-{node_id}").mkdir()
             url = f"file://{directory}/archive-{node_id}"
             cluster.run_command(f"archive init --node {node_id} {url}")
             settings = f"[archive]\nurl = '{url}'\nmax_local_bytes = 600_000_000\n"
@@ -161,7 +161,8 @@ def measure_start(cluster: Cluster) -> Figures:
         "status_s": min(measure_seconds(lambda: cluster.run_command("status")) for _ in range(3)),
         "before_join_mib": max(map(cluster.read_peak_mib, NODE_IDS)),
     }
-    cluster.restart_with_empty_disk(5)
+    cluster.stop_and_erase_node(5)
+    cluster.start_node(5)
     figures["join_s"] = measure_seconds(cluster.wait_until_ready)
     return figures | {"join_mib": max(map(cluster.read_peak_mib, NODE_IDS))}
 
@@ -191,6 +192,7 @@ def measure_history(cluster: Cluster, has_archives: bool) -> Figures:
         figures["verify_s"] = measure_seconds(lambda: cluster.run_command(command))
 
     def fetch_history() -> None:
+        cluster.start_node(5)
         wait_until(lambda: cluster.read_metric(5, "history_fetched_bytes_total"))
         start = time.monotonic()
         wait_until(lambda: cluster.read_metric(5, "history_complete"), 600)
@@ -198,8 +200,8 @@ def measure_history(cluster: Cluster, has_archives: bool) -> Figures:
         figures["fetch_mb_s"] = fetched_mb / (time.monotonic() - start)
 
     figures["verify_p99_ms"] = cluster.measure_p99_ms(0.02, 4, verify_copy)
-    cluster.restart_with_empty_disk(5)
-    figures["fetch_p99_ms"] = cluster.measure_p99_ms(0.02, 6, fetch_history)
+    cluster.stop_and_erase_node(5)
+    figures["fetch_p99_ms"] = cluster.measure_p99_ms(0.02, 8, fetch_history)
     cluster.wait_until_ready()
     cluster.run_command("configuration propose --remove 6 --max-faulty 1 --output change.json")
     for operator_id in range(5):
