@@ -63,7 +63,7 @@ impl Client {
                 tracing::info!(%node_id, verified_bytes = previous_bytes, "waiting until the node has read its whole copy; the timeout applies to each period without progress");
             }
             tokio::time::sleep(poll_interval).await;
-            poll_interval = MAX_POLL_INTERVAL.min(2 * poll_interval);
+            poll_interval = MAX_POLL_INTERVAL.min(poll_interval * 9 / 8);
         }
     }
 }

@@ -12,7 +12,7 @@ use super::archiver::verify_archived_file;
 use super::block_search::search_range;
 use super::pacer::{Interruption, StopSignal};
 use super::{Holding, HoldingRange, Holdings, Ledger, LedgerReader};
-use crate::archive::Archive;
+use crate::archive::{Archive, Manifest};
 use crate::file_id::FileId;
 use crate::index::{BlockRow, SubmissionRow, TableId};
 use crate::{LogItem, LogOffset, LogScanner, StorageError};
@@ -103,8 +103,10 @@ impl Ledger {
     fn take_tail(&self, scan: &mut HistoryScan<'_>) -> LogOffset {
         let end = self.get_checkable_end();
         let archived_count = self.tiers().get_archived_files().get_segment_end().max(1);
-        let archived_bytes =
-            self.tiers().archive.as_ref().map_or(0, |it| it.get_status().archived_bytes);
+        // The status of an archive that is only read has no length.
+        let (data_directory, part) = self.tiers().get_part_location();
+        let manifest = Manifest::read(data_directory, part).ok().flatten();
+        let archived_bytes = manifest.map_or(0, |manifest| manifest.archived_bytes);
         for index in (0..=end.segment).rev() {
             let local_bytes = self.tiers().find_local_bytes(FileId::Segment(index)).ok().flatten();
             let length = match index == end.segment {

@@ -70,6 +70,9 @@ fn a_scan_of_the_tail_reads_only_the_objects_with_recorded_damage() {
     };
     let (expected, all_bytes) = scan_holdings(u64::MAX, true);
     assert_eq!((expected.len(), scan_holdings(100_000, true).0), (1, Vec::new()));
+    // This tail extends into the archive.
+    let (unreadable, read_bytes) = scan_holdings(all_bytes as u64 / 2, true);
+    assert!(unreadable.is_empty() && read_bytes < all_bytes * 2 / 3, "{read_bytes} of {all_bytes}");
     assert_eq!(scan_holdings(100_000, false).0, scan_holdings(u64::MAX, false).0);
 
     let node = tiers.open(build_options());
