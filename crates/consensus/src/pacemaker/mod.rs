@@ -210,11 +210,16 @@ impl Pacemaker {
     }
 
     /// V1: the time within which an honest leader's proposal names a batch, without the backoff. That takes
-    /// two round trips if the leader must ask who holds the batch, and one vote if its pipeline is full.
+    /// two round trips if the leader must ask who holds the batch. A vote that outlasts the pipeline (S6)
+    /// adds its excess.
     fn get_base_proposal_limit(&self, now: Timestamp) -> Duration {
+        let settings = &self.config.settings;
         let round_delay = self.get_round_delay(now);
         let round_trip = round_delay - self.baseline.get_vote_latency(now);
-        self.config.settings.commit_allowance + round_delay + round_trip
+        let vote_delay = round_delay.max(WRITES_PER_VOTE * self.quorum_write_delay);
+        let pipeline_duration =
+            settings.pipeline_depth as u32 * settings.get_proposal_interval(true);
+        settings.commit_allowance + 2 * round_trip + vote_delay.saturating_sub(pipeline_duration)
     }
 
     fn get_base_view_timeout(&self, now: Timestamp) -> Duration {
@@ -317,8 +322,7 @@ impl Pacemaker {
     pub fn record_proposal(&mut self, sent_at: Timestamp, proposed_at: Timestamp, now: Timestamp) {
         let delay = self.watchdog.get_delay(sent_at, now).saturating_sub(now - proposed_at);
         let limit = self.apply_backoff(self.get_base_proposal_limit(now));
-        let is_slow = delay > limit.max(WRITES_PER_VOTE * self.quorum_write_delay);
-        self.watchdog.slow_proposals.record_measurement(is_slow, now);
+        self.watchdog.slow_proposals.record_measurement(delay > limit, now);
     }
 
     /// Detects a leader that proposes on time and delays the commit. `sent_at` is when this node first

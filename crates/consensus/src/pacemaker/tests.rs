@@ -125,7 +125,7 @@ fn slow_commits_end_the_view_at_any_rate_and_do_not_raise_the_timeout() {
 
 #[test]
 fn a_late_proposal_ends_the_view_although_slow_disks_excuse_the_commit() {
-    for (delay_ms, is_expected) in [(40, false), (60, true)] {
+    for (delay_ms, is_expected) in [(15, false), (40, true)] {
         let mut follower = Follower::new();
         let is_replaced = (0..100).any(|_| {
             follower.measure_peers([30; 6]);
