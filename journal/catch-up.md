@@ -241,3 +241,17 @@ duplicate fetches. A trace showed 3,300 short batches from the leader in 0.8 s i
 uncommitted block, so it discarded the batch. Its ingress saw no commit of that entry and batched it again, and so on until the
 block committed, which the storm delayed. On fast links the commit came within milliseconds and hid the loop. Now only committed
 state discards an own batch, at the leader as at every other node, and all six seeds pass.
+
+## A rate that follows the commit latency
+
+**Problem.** The fixed 100 MB/s above the growth needs 26 s for an outage of 30 s at the peak, on any hardware. On a busy disk the same rate raised p99 to over 70 ms.
+
+**Design.** The node that is behind has paused the live traffic, so it cannot see the latency itself. It asks the peer that it polls for a certificate anyway, and
+adjusts its rate multiplicatively. The age of the polled certificate would need no message, but it includes the asker's own queues, which a catch-up fills on purpose.
+
+Simulated on `lan`, two nodes that were down for 6 s at the peak are current after 2 s instead of 5 s, with a p99 of 21 ms instead of 20.
+
+**One machine cannot show it.** On a quiet 32-core machine, the disk slowed down after 15 to 26 s of the peak in all six runs, before the nodes returned. With five nodes running, p99 rose from 14 to
+between 60 and 140 ms, and from 25 to about 100 ms with 0.7.0. Neither version was current within 15 s, and both had seconds of latency. 0.7.0 failed about 140,000 appends in two of three runs, and this version none.
+
+**Question for separate machines.** With a disk for each node, is a site that returns after 30 s current within 10 s, and what does that cost the appends? And do 9 nodes carry the peak through the loss of three?

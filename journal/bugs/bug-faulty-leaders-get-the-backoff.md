@@ -20,3 +20,5 @@ a limit. A follower cannot tell that from a leader that has the reports and stal
 Slower growth would only lengthen the stop with a [slow disk](bug-silent-voters-hide-slow-counter.md).
 
 **Tests.** `known_issue_leaders_that_send_only_timeouts_do_not_get_the_backoff_of_a_burst` and `known_issue_faulty_leaders_do_not_get_the_timeout_extension` are expected to fail.
+
+**In 0.8.0** the case of the burst meets its target: see [judging-the-leader.md](../judging-the-leader.md). The long outage remains.

@@ -19,3 +19,5 @@ In the simulator, the first brought receipts under 50 ms while only one directio
 Neither removed the seconds, so neither was kept.
 
 **Tests:** `known_issue_a_leader_without_two_links_delays_no_receipt` and `known_issue_a_leader_without_two_links_delays_no_append_by_a_second` are expected to fail. They use the simulator and pinned writers.
+
+**Fixed in 0.8.0,** and the expected failure is now a normal test: see [judging-the-leader.md](../judging-the-leader.md).

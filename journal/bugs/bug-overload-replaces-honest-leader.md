@@ -26,3 +26,5 @@ So the handling of pauses, which was the first guess, is not the cause. The writ
 A limit that tolerates such writes thus also tolerates a leader that adds 60 ms on slow disks. A needless leader change costs latency and loses nothing, so the stricter limit stays.
 
 **Test.** `known_issue_an_overloaded_cluster_keeps_its_honest_leader` makes all disks 100 times slower in the timed simulator, and is expected to fail. It shows the needless leader change, and does not compare releases.
+
+**Fixed in 0.8.0,** and the expected failure is now a normal test: see [judging-the-leader.md](../judging-the-leader.md).

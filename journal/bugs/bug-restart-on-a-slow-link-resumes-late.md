@@ -13,3 +13,5 @@
 **Cost:** Not measured.
 
 **Test:** `a_restarted_node_commits_a_whole_burst_within_the_target` is expected to fail.
+
+**Fixed in 0.8.0,** and the expected failure is now a normal test: see [judging-the-leader.md](../judging-the-leader.md).

@@ -13,3 +13,5 @@
 **Cost:** Not measured.
 
 **Test:** `known_issue_a_slow_leader_is_replaced_with_one_writer` is expected to fail.
+
+**Fixed in 0.8.0,** and the expected failure is now a normal test: see [judging-the-leader.md](../judging-the-leader.md).

@@ -27,3 +27,5 @@ but not other profiles. The table has the simulated p99 in seconds at 20,000 app
 Ignoring the hedge debt after such a receipt changed none of those figures.
 
 **Test.** `known_issue_writers_leave_two_nodes_that_withhold_batches_within_two_seconds` is expected to fail.
+
+**Fixed in 0.8.0,** and the expected failure is now a normal test: see [hedging.md](../hedging.md).
