@@ -15,12 +15,12 @@ Large clusters have 4 to 8 nodes with writers, and `f` is 10 or 33, so there the
 
 ## Design
 
-- **Proposals have a limit of their own.** A proposal waits for no write, so that limit holds one vote latency, for a full pipeline. The commit limit
+- **Proposals have a limit of their own.** A proposal waits for no write, so that limit includes a vote only as far as that outlasts the pipeline. The commit limit
   then only has to catch a leader that proposes on time, and allows eight slow writes. The separate limit for one-round commits is gone.
 - **Offers are confirmed.** The leader owes a batch from when a quorum holds it. The offer travels behind the sender's batches, so the confirmation includes the
   recipient's backlog of verification, for this batch and not as an average.
 - **A node without writers samples.** Once any node has timed out, it offers a peer's batch with its predecessors to all, and times that like an own one. A healthy cluster sends nothing for this.
-- **Blocks and batches go around a missing link.** A follower fetches a block for which more than `f` nodes have voted. A node offers the leader the whole backlog of an origin that reaches a quorum.
+- **Blocks and batches go around a missing link.** A follower fetches a block for which more than `f` nodes have voted. A node offers the leader the whole backlog of an origin that reaches a quorum and not the leader.
 
 These options were only argued:
 
@@ -48,8 +48,9 @@ The last row is sensitive to timing: its cases changed sides several times durin
 
 ## Wrong guesses
 
+- **That a proposal may take a whole vote longer.** With disks 30 times slower, that hid a leader which adds 60 ms.
 - **That any holder may confirm.** A node on a saturated link held the offered batch and lacked the rest of its block. Views then ended in the middle of the transfer.
-- **That forwarding any stale backlog is harmless.** A leader on a slow link fetched it although it was in flight, and carried 14.6 MB for 10.
+- **That forwarding any stale backlog is harmless.** A leader on a slow link fetched it although it was in flight, and carried up to 24.5 MB for 10.
 - **That takeovers of pages made a catch-up under 80% of padding take over 60 s.** A factor of 3 instead of 2 changed nothing. The view no longer failed, so its leader's heartbeats took a
   fifth of the remaining link. A node that has paused the live traffic now gets none, and the four cases take 39 to 44 s.
 

@@ -16,6 +16,10 @@ pub(super) struct Confirmations {
 }
 
 impl Confirmations {
+    pub fn has_holder(&self, voter_id: NodeId) -> bool {
+        self.holders.contains(&voter_id)
+    }
+
     /// `voter_id` is a peer.
     pub fn record_holder(&mut self, voter_id: NodeId, config: &EpochConfig, now: Timestamp) {
         self.holders.insert(voter_id);

@@ -34,8 +34,8 @@ pub(super) struct StaleBatches {
     offers: BTreeMap<Source, Offer>,
     /// The last source of another node whose batch was offered. Sources take turns.
     last_offered_source: Option<Source>,
-    /// The sources whose offer a quorum has confirmed since the last scan.
-    confirmed_sources: BTreeSet<Source>,
+    /// The sources whose offer a quorum has confirmed since the last scan, and the leader has not.
+    forwarded_sources: BTreeSet<Source>,
     /// Each source's batches that arrived before this time were offered to the leader.
     offered_until: BTreeMap<Source, Timestamp>,
 }
@@ -47,7 +47,7 @@ impl StaleBatches {
             view_entered_at: now,
             offers: BTreeMap::new(),
             last_offered_source: None,
-            confirmed_sources: BTreeSet::new(),
+            forwarded_sources: BTreeSet::new(),
             offered_until: BTreeMap::new(),
         }
     }
@@ -72,7 +72,11 @@ impl StaleBatches {
     ) {
         for (source, offer) in self.offers.iter_mut().filter(|it| digests.contains(&it.1.digest)) {
             offer.confirmations.record_holder(voter_id, config, now);
-            self.confirmed_sources.extend(offer.confirmations.confirmed_at.map(|_| *source));
+            if offer.confirmations.has_holder(self.leader_id) {
+                self.forwarded_sources.remove(source);
+            } else if offer.confirmations.confirmed_at.is_some() {
+                self.forwarded_sources.insert(*source);
+            }
         }
     }
 
@@ -121,7 +125,7 @@ impl StaleBatches {
     }
 
     /// Offers the leader each batch that has waited for `timeout`, once: this node's own, and those of a
-    /// source that reaches a quorum. Such a source may have no link to the leader.
+    /// source that reaches a quorum and not the leader.
     pub fn offer_backlogs(
         &mut self,
         pool: &Pool,
@@ -134,8 +138,8 @@ impl StaleBatches {
             return;
         }
         let own_source = Source::from_origin(config.node_id);
-        self.confirmed_sources.insert(own_source);
-        for source in std::mem::take(&mut self.confirmed_sources) {
+        self.forwarded_sources.insert(own_source);
+        for source in std::mem::take(&mut self.forwarded_sources) {
             let from = self.offered_until.insert(source, until).unwrap_or_default();
             let waiting = (pool.iter_source(source))
                 .skip_while(|pooled| pooled.arrived_at < from)
