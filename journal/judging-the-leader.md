@@ -50,7 +50,8 @@ The last row is sensitive to timing: its cases changed sides several times durin
 
 - **That a proposal may take a whole vote longer.** With disks 30 times slower, that hid a leader which adds 60 ms.
 - **That any holder may confirm.** A node on a saturated link held the offered batch and lacked the rest of its block. Views then ended in the middle of the transfer.
-- **That forwarding any stale backlog is harmless.** A leader on a slow link fetched it although it was in flight, and carried up to 24.5 MB for 10.
+- **That forwarding any stale backlog is harmless.** A leader on a slow link fetched it although it was in flight, and carried 14.6 MB for 10.
+- **That this also explained 24.5 MB in another case.** There one peer served three offered batches that no block named yet, and so counted as flooding after 3 MiB. A batch that more than `f` peers offer now counts as needed.
 - **That takeovers of pages made a catch-up under 80% of padding take over 60 s.** A factor of 3 instead of 2 changed nothing. The view no longer failed, so its leader's heartbeats took a
   fifth of the remaining link. A node that has paused the live traffic now gets none, and the four cases take 39 to 44 s.
 

@@ -39,6 +39,11 @@ impl BatchRequests {
         }
     }
 
+    /// The peers whose offers of `digest` wait for the request to another one.
+    pub fn count_waiting_offers(&self, digest: &Digest) -> usize {
+        self.offered_digests.values().filter(|digests| digests.contains(digest)).count()
+    }
+
     pub fn clear_offers(&mut self) {
         (self.offers, self.offered_digests) = Default::default();
     }

@@ -129,6 +129,11 @@ impl Availability {
         let is_duplicate = self.pool.find_batch(&batch.digest()).is_some();
         self.batch_requests.duplicates.record_batch(batch, is_duplicate);
         self.insert_batch(sender, batch.clone(), environment);
+        // An honest node has offered it, so its sender is not flooding the link, although no block names it yet.
+        let (digest, max_faulty) = (batch.digest(), self.config.quorums().max_faulty);
+        if self.batch_requests.count_waiting_offers(&digest) > max_faulty {
+            self.batch_requests.link.record_needed_batches([&digest].into_iter(), &mut self.pool);
+        }
     }
 
     /// Also restores the batches of the log's uncommitted blocks, with this node as the sender.
