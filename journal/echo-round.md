@@ -76,6 +76,7 @@ The model of [model-check.md](model-check.md) got echoes, with one more reductio
 |---|---|---|---|---|
 | 7 | 2 | full | 3 | 2,968,112 |
 | 7 | 2 | reduced | 4 | 6,744,350 |
+| 9 | 2 | reduced | 3 | 2,785,506 |
 | 6, 8, 9, 10 | 1, 2, 2, 3 | reduced | 2 | 4,427 to 32,700 |
 
 Twelve weakened rules each fork 7 nodes. Among them are a vote without a counter write, an echo after a restart, a commit with four votes and any number of echoes, echoes under the host key,

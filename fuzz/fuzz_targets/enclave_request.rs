@@ -17,13 +17,14 @@ static FRAMES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
     let mut requests = vec![
         Request::Report { epoch, view },
         Request::StartView { epoch, view, base_height: Height(1), base_digest: Digest::ZERO },
-        Request::Vote { headers: headers.clone(), vote_count: 2 },
+        Request::Vote { headers: headers.clone(), vote_count: 2, lock: None },
+        Request::Echo { headers: headers.clone(), echo_count: 2 },
         Request::DeclareLostState,
         Request::SignAnything(vec![1]),
     ];
     for header in headers {
         requests.push(Request::Propose(Box::new(header)));
-        requests.push(Request::Vote { headers: vec![header], vote_count: 1 });
+        requests.push(Request::Vote { headers: vec![header], vote_count: 1, lock: None });
     }
     requests.iter().map(|request| encode(&encode(request))).collect()
 });

@@ -62,6 +62,9 @@ impl Replica {
         sender: NodeId,
         echoes: &[Vote],
     ) -> Result<(), VerifyError> {
+        if echoes.iter().any(|echo| self.core.chain().has_competing_block(echo.block)) {
+            self.witness.expedite_peer(self.environment.now(), sender);
+        }
         let locks = self.core.insert_echoes(sender, echoes, self.environment.now())?;
         self.announce_locks(locks);
         self.roles.record_received_echoes(sender, echoes, &mut self.environment);

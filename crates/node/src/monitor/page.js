@@ -151,7 +151,8 @@ function renderNodes(status) {
   setText(
     "quorum",
     `${cluster.available_voter_count} of ${cluster.voter_count} can vote. ` +
-      `A commit needs ${status.quorum}, or ${status.fast_quorum} for one round.`,
+      `A commit needs ${status.quorum}` +
+      (status.fast_quorum === status.quorum ? "." : `, or ${status.fast_quorum} for one round.`),
   );
 }
 
