@@ -220,7 +220,7 @@ impl RoleAssigner {
         Roles { relay_ids: self.list_relays(&next_roles, peers), ..next_roles }
     }
 
-    /// Leaves out the slow nodes, up to `max_faulty` with the disconnected ones: the others carry their load.
+    /// Leaves out the slow nodes, but at most a third of those that vote: the others carry their load.
     fn list_relays(&self, roles: &Roles, peers: &ConnectedPeers) -> Vec<NodeId> {
         let connected = self.nodes.iter().filter(|(node_id, _)| peers.contains(**node_id));
         let mut nodes: Vec<_> =
@@ -229,7 +229,8 @@ impl RoleAssigner {
         let median = nodes.get(nodes.len() / 2).map_or(Duration::ZERO, |(latency, _)| *latency);
         let max_latency = median * MAX_LATENCY_PERCENT / 100 + SLOW_MARGIN;
         let fast_count = nodes.partition_point(|(latency, _)| *latency <= max_latency);
-        nodes.truncate(fast_count.max(self.nodes.len() - self.max_faulty));
+        let voting_count = nodes.partition_point(|(latency, _)| *latency < PERIOD / 2);
+        nodes.truncate(fast_count.max(voting_count - voting_count / 3));
         nodes.into_iter().map(|(_, node_id)| node_id).filter(|id| !roles.has_role(*id)).collect()
     }
 }

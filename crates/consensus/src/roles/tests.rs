@@ -89,6 +89,15 @@ fn a_slow_or_silent_node_loses_its_role_within_a_second_and_the_others_keep_thei
 }
 
 #[test]
+fn a_slow_node_relays_nothing_while_f_others_are_down() {
+    let mut leader = TestNode::start_leader();
+    (2..12).for_each(|id| leader.environment.peers.set_connected(NodeId(id), false));
+    leader.run_for(4 * PERIOD, |id| if id == 12 { Some(20_000) } else { get_usual_latency_us(id) });
+    let expected = (13..24).rev().chain([0]).map(NodeId);
+    assert_eq!(leader.tracker.roles.relay_ids, Vec::from_iter(expected));
+}
+
+#[test]
 fn a_disconnected_node_loses_its_role_with_the_next_proposal() {
     let mut leader = TestNode::start_leader();
     [30, 26].into_iter().for_each(|id| leader.environment.peers.set_connected(NodeId(id), false));
