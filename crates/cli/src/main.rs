@@ -63,7 +63,7 @@ fn main() {
     exit::exit_without_handlers(exit_code)
 }
 
-/// Huge pages save a busy process its page faults and most TLB misses, and cost it about 120 MiB: see
+/// Huge pages save a busy process its page faults and most TLB misses, and cost it about 150 MiB: see
 /// `journal/append-budget.md`. A short command would only wait for them. Children inherit the setting.
 fn disable_huge_pages_unless_useful(command: &commands::Command) {
     use commands::Command::{Audit, Bench, Demo, Dev, Gateway, Node};
