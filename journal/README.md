@@ -25,6 +25,8 @@ Each design record has the problem, every option that was tried with its numbers
 - [Throughput and overload on one machine](throughput.md)
 - [Data path](data-path.md)
 - [The append path on event loops](event-loops.md)
+- [The processor time of an append](append-budget.md)
+- [The writes of a vote](vote-writes.md)
 - [The transport of appends](append-transport.md)
 - [The cost of signature verification](signatures.md)
 - [Hashing two messages at a time](hashing.md)

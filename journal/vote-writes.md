@@ -64,8 +64,19 @@ Single runs in that later series, with two payload threads.
 At 1 ms, single seconds had a p99 of 12 to 55 ms, probably because the leader's consensus thread was nearly saturated. A constant 2 ms would slow a caller that awaits each
 receipt on fast hardware. The leader therefore waits for half of its commit latency, up to 2 ms.
 
-## What remains
+## Result, and what remains
 
-A p99 of 6 ms and a third of the cores exclude each other on this machine. A block still costs 6.4 ms, and everything else 2.8 cores, so a third leaves no block at all.
-A wake-up costs 20 to 30 µs here, in both threads together, and a node has about 25 per block. Of a vote's 30 KB, 12 are the counter's pages, 4 the log's repeated last page and 4 the zeros.
+With the echo round, three alternating runs of 4 s against release 0.7.0:
+
+| | Latency | Cores | Blocks a second | Requests a second | MB/s |
+|---|---|---|---|---|---|
+| 0.7.0 | 4.7 / 7.7, 4.9 / 8.1, 5.0 / 8.7 | 8.3 to 8.4 | 673 to 693 | 38,800 to 40,600 | 139 to 147 |
+| Four payload threads | 4.2 / 6.4, 4.2 / 6.5, 4.3 / 6.4 | 8.0 to 8.1 | 691 to 710 | 27,500 to 28,000 | 126 to 129 |
+| Two | 4.0 / 5.7, 4.1 / 6.0, 4.3 / 6.5 | 8.0 to 8.2 | 705 to 740 | 27,900 to 28,800 | 128 to 131 |
+
+I had expected 500 blocks a second. The leader's latency is under 3 ms there, so the gains went into latency, and the echoes took about 0.9 cores. `block_interval_us = 2000` trades 1 ms of p99 for a
+quarter of the processor time.
+
+A p99 of 6 ms and a third of the cores exclude each other on this machine. A block costs at least 6.4 ms, and everything else 2.8 cores, so a third leaves no block at all.
+A wake-up costs 20 to 30 µs here, in both threads together, and a node has about 25 per block. Of a vote's 26 KB, 12 are the counter's pages, about 4 the log's repeated last page and 3 the zeros.
 Writing sectors in place of pages would lower that count, and not what a flash disk does. The next step would be fewer messages: one or two origins under light load, and votes only to them.
