@@ -76,6 +76,9 @@ Each design record has the problem, every option that was tried with its numbers
 - [A pinned node supplies data, and confirms nothing](pinned-reads.md)
 - [One true verdict for an incomplete list](list-verdicts.md)
 - [A valid document says nothing false](strict-documents.md)
+- [The envelope](envelope.md)
+- [The index of recipients, keys and references](envelope-index.md)
+- [Idempotency keys](idempotency-keys.md)
 - [Printing a million receipts](command-line.md)
 - [Other languages, and the size of receipts](gateway.md)
 - [The Python SDK, and the gaps between the three clients](python-sdk.md)

@@ -1,0 +1,35 @@
+# Idempotency keys
+
+**Problem.** Stateless workers behind a queue paid 19 of 400 payments twice in 20 crashes. Two gateways on one stream were 79 times slower than one.
+
+**Decision.** All of a member's keys are on one reserved stream. In each round, `f + 1` nodes state which of the waiting keys the stream has up to one head, and the
+writer signs the others on that head. The stream's hash chain makes this a compare-and-swap, so consensus and execution know nothing about keys. A writer that has
+met another one waits for that one's commit after its own, so they take turns instead of signing in vain. The other options were not built.
+
+| Option | Why not |
+|---|---|
+| A set of keys in the execution state | A week of keys on the commit path and in every snapshot |
+| Append always, and drop repeats when reading | The ledger has the payment twice, and every consumer must apply the same rule |
+| Many streams, selected by the key's hash | Fewer conflicts, but a signature and a connection for each stream's few entries |
+| One node's answer | A faulty node could hide a key, and cause a second payment |
+
+## Measurements
+
+The row `gateways=N` of `benchmarks/measure_envelopes.py`: N callers of one member each await their receipts. One run of 4 s each, on a
+[loaded machine](envelope-index.md#measurements).
+
+| Callers | Rounds | One gateway | Two in round robin |
+|---|---|---|---|
+| 16 | One at a time | 998/s | 761/s |
+| 256 | One at a time | 7,726/s | 7,120/s |
+| 16 | Up to 3 overlap (prototype) | 1,231/s | 1,056/s |
+| 256 | Up to 3 overlap (prototype) | 9,794/s | 7,416/s |
+
+`append --records` appends 64,000 entries/s of 500 bytes, and repeats them at 96,000/s.
+
+## Open
+
+- An entry waits for the previous round before its own starts. The prototype signs a round on the entries that are in flight, and compares their keys locally.
+  Its runs had a lower load (90 against 150), which may explain its whole gain, so it is not adopted.
+- Nodes answer a lookup of keys on their read threads, whose priority is lowered, although it is part of an append. That is the likely reason why keyed appends
+  took a second on the loaded machine, and others 54 ms.
