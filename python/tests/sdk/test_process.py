@@ -106,7 +106,7 @@ def test_forked_child_refuses_an_inherited_wait_and_keeps_receipts(shared_cluste
 receipt = client.open_stream({stream_id}).append(b"parent")
 async_client = nuvale.AsyncClient(cluster, sys.argv[2], timeout=600)
 writer = asyncio.run(async_client.open_stream({stream_id}))
-operation = writer._writer.append(b"in flight")
+operation = writer._writer.append(b"in flight", [], None)
 if os.fork() == 0:
     signal.alarm(20)
     for use_object in (operation.wait, client.read):
