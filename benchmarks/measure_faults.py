@@ -16,6 +16,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 WORKLOADS = Path(__file__).resolve().parent.parent / "workloads"
+# Long enough to open 4,000 streams.
+SETUP_S = 10
 WARMUP_S = 2
 FAULT_AT_S = 4
 FOLLOWERS = 'nodes = ["leader+3", "leader+4"]'
@@ -126,7 +128,7 @@ def measure_scenario(arguments: argparse.Namespace, scenario: Scenario, director
         else "steps = []"
     )
     with run_cluster(executable, cluster, scenario.node_count):
-        start_at = int(time.time()) + 3
+        start_at = int(time.time()) + SETUP_S
         options = [
             f"--workload={workload}",
             f"--faults={faults}",

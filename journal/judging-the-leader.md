@@ -60,4 +60,6 @@ adds a second node that withholds votes.
 
 ## Open
 
+With 31 nodes, `commit_allowance` is 45 ms, so on the profile `measured` a leader that adds 60 ms stays within the proposal limit.
+
 Leaders that send only timeouts still get the extended timeout after [a long outage](bugs/bug-faulty-leaders-get-the-backoff.md), and can hide [a slow disk](bugs/bug-silent-voters-hide-slow-counter.md).
