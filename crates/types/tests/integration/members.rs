@@ -33,6 +33,9 @@ fn only_signing_keys_that_are_not_suspended_sign_submissions() {
         let header = SubmissionHeader { stream, previous: StreamHead::EMPTY, salt: Salt::ZERO };
         let keys = [0, 1, 2, 3].map(derive_key);
         let sign = |key| Submission::sign(committee.ledger_id(), header, &["entry"], key).unwrap();
+        let signers = keys.iter().zip(may_sign).filter(|(_, may_sign)| *may_sign);
+        let valid = Vec::from_iter(signers.cycle().take(500).map(|(key, _)| sign(key)));
+        assert!(Submission::verify_each(valid, &committee).iter().all(Result::is_ok));
         let results = Submission::verify_each(keys.iter().map(sign).collect(), &committee);
         assert_eq!(Vec::from_iter(results.iter().map(Result::is_ok)), may_sign);
         assert_eq!(keys.map(|key| committee.is_key_listed(&key.public_key())), may_connect);
