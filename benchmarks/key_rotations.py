@@ -27,7 +27,7 @@ class Ledger:
         self.executable, self.repeat_count = executable, repeat_count
 
     def run_command(self, arguments: str, text: str | None = None) -> str:
-        command = [self.executable, *arguments.split()]
+        command = [str(self.executable), *arguments.split()]
         result = subprocess.run(command, input=text, capture_output=True, text=True)
         assert result.returncode == 0, (arguments, result.stderr)
         return result.stdout
@@ -97,12 +97,12 @@ def main() -> None:
         arguments = (
             f"dev --cluster-dir ledger --members {MEMBER_COUNT} --base-port {options.base_port}"
         )
-        command = [ledger.executable, *arguments.split()]
+        command = [str(ledger.executable), *arguments.split()]
         with subprocess.Popen(
             command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
         ) as cluster:
             try:
-                assert b"ready\n" in cluster.stdout, "the cluster did not start"
+                assert b"ready\n" in (cluster.stdout or []), "the cluster did not start"
                 start_s = time.monotonic()
                 for epoch in range(options.rotations + 1):
                     if epoch > 0:

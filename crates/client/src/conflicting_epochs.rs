@@ -32,7 +32,11 @@ impl Node {
             let known_epoch = next.certificate.header.epoch.0;
             let mut proofs = Vec::new();
             for (known_epoch, skips_epochs) in [(known_epoch, false), (epoch.0, true)] {
-                let request = proto::GetEpochProofsRequest { known_epoch, skips_epochs };
+                let request = proto::GetEpochProofsRequest {
+                    known_epoch,
+                    skips_epochs,
+                    max_format_version: nuvale_types::FormatVersion::LATEST.0.into(),
+                };
                 proofs = self.rpc.get_epoch_proofs(request).await?.into_inner().proofs;
                 let is_usable = |proof: &Bytes| {
                     decode::<EpochProof>(proof)

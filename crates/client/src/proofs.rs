@@ -139,7 +139,11 @@ impl Node {
         skips_epochs: bool,
     ) -> Result<(), NodeError> {
         let cluster = self.client.cluster();
-        let request = proto::GetEpochProofsRequest { known_epoch: known_epoch.0, skips_epochs };
+        let request = proto::GetEpochProofsRequest {
+            known_epoch: known_epoch.0,
+            skips_epochs,
+            max_format_version: nuvale_types::FormatVersion::LATEST.0.into(),
+        };
         let proofs = self.rpc.get_epoch_proofs(request).await?.into_inner().proofs;
         let proofs = cluster.resolve_epoch_proofs(&proofs).await?;
         self.client.check_unproved_tails(None)?;

@@ -192,13 +192,24 @@ impl Admin {
 pub fn get_epoch_proofs(
     served: &ServedLedger,
     request: proto::GetEpochProofsRequest,
-) -> proto::GetEpochProofsResponse {
+) -> Result<proto::GetEpochProofsResponse, Status> {
     let (epochs, known_epoch) =
         (served.ledger.get_epochs(), nuvale_types::Epoch(request.known_epoch));
     let proofs = match request.skips_epochs {
         true => &epochs.list_required_proofs(known_epoch, epochs.current().epoch()),
         false => epochs.get_proofs_after(known_epoch),
     };
-    let proofs = proofs.iter().take(MAX_EPOCH_PROOFS_PER_RESPONSE);
-    proto::GetEpochProofsResponse { proofs: proofs.map(|proof| encode(proof).into()).collect() }
+    // C11: the caller would report a later version as a malformed encoding.
+    let max_version = request.max_format_version.max(1);
+    let get_version =
+        |proof: &nuvale_types::EpochProof| proof.record.change.configuration.format_version;
+    let supported_count = proofs.partition_point(|it| u32::from(get_version(it).0) <= max_version);
+    if let (0, Some(first)) = (supported_count, proofs.first()) {
+        return Err(Status::unavailable(format!(
+            "format_version is {}, and this program supports {max_version}: upgrade it, or set max_format_version",
+            get_version(first)
+        )));
+    }
+    let proofs = proofs[..supported_count].iter().take(MAX_EPOCH_PROOFS_PER_RESPONSE);
+    Ok(proto::GetEpochProofsResponse { proofs: proofs.map(|proof| encode(proof).into()).collect() })
 }

@@ -205,7 +205,7 @@ impl Ledger for Service {
         request: Request<GetEpochProofsRequest>,
     ) -> Reply<GetEpochProofsResponse> {
         // Any listed key gets them: they verify by themselves, and lead a client away from a retired node.
-        Ok(Response::new(admin::get_epoch_proofs(&self.served, request.into_inner())))
+        admin::get_epoch_proofs(&self.served, request.into_inner()).map(Response::new)
     }
 
     async fn get_evidence(
