@@ -67,7 +67,7 @@ Three alternating runs against release 0.7.0, with the other changes of this rel
 | Its µs per submission, with the generator | 358 to 375 | 265 to 276 | 256 to 264 |
 
 One payload thread saturates at the peak: p99 was 78 to 230 ms. With two, the only run of `iso20022.toml` held 26 ms for 12 s and then rose to 3 s. The cause was not found, and four had not
-done that in runs of 10 s. The default is therefore three.
+done that in runs of 10 s. The default is therefore three, which was not timed on a quiet machine in this form.
 
 With two threads, `deadline.toml` gave 26 / 78 and `combined.toml` 115 / 1,106, in one run each. In the second, reads and their handshakes took 13 cores, and threads waited for 64.
 Its 45,000 reads a second wake the read pool 45,000 times. That is the next bottleneck.
