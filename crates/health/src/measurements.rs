@@ -148,7 +148,7 @@ impl Measurements {
             self.has_destroyed_blocks.then(|| {
                 DataDamaged.with_message(
                     "it has damaged blocks of a signed loss: run `nuvale wipe` on it once the other \
-                     copies are complete",
+                     copies are complete, or delete its index/ so that it splits its log",
                 )
             }),
             check_damage(self.damaged_block_count, "blocks"),

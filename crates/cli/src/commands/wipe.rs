@@ -25,7 +25,7 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Erase a node's copy of the ledger, if enough other copies are intact
 ///
 /// Run it on the node's machine, as its user. The node may run, or be unable to start. More than max_faulty
-/// other nodes first read their whole copies, which takes at least an hour per TB. The command then stops
+/// other nodes first read their whole copies, which can take days. The command then stops
 /// the node with SIGTERM, checks those copies again, and erases the log and the index. It keeps the
 /// counter, the evidence and the archive's objects. At its next start, the node fetches the ledger again.
 #[derive(clap::Args)]
