@@ -49,7 +49,7 @@ def measure_seconds(operation: Callable[[], object]) -> float:
 
 class Cluster:
     def __init__(self, executable: Path, directory: Path) -> None:
-        self.executable, self.directory = executable, directory
+        self.executable, self.directory = str(executable), directory
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.environment = {
             **os.environ,
@@ -66,7 +66,7 @@ class Cluster:
             raise RuntimeError(f"nuvale {arguments}: {result.stderr.decode()}")
 
     def start_node(self, node_id: int) -> None:
-        command = [self.executable, "node", "--cluster-dir", self.directory, f"--node={node_id}"]
+        command = [self.executable, "node", f"--cluster-dir={self.directory}", f"--node={node_id}"]
         with (self.directory / f"{node_id}.log").open("a") as log:
             self.processes[node_id] = subprocess.Popen(command, stderr=log)
 
@@ -108,7 +108,7 @@ class Cluster:
         text = PEAK_WORKLOAD.read_text().replace("duration_s = 15", f"duration_s = {duration_s}")
         workload.write_text(text)
         start_time = time.time() + 2
-        command = [self.executable, "bench", "--cluster-dir", self.directory, "--json", report]
+        command = [self.executable, "bench", f"--cluster-dir={self.directory}", f"--json={report}"]
         command += [f"--workload={workload}", f"--rate-scale={rate_scale}"]
         command += [f"--start-at={start_time:.3f}"]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL):
@@ -117,7 +117,8 @@ class Cluster:
         result = json.loads(report.read_text())
         if result["total"]["failed_count"]:
             raise RuntimeError(f"{result['total']['failed_count']} appends have failed")
-        return statistics.median(it["p99_ms"] for it in result["seconds"][2 : 2 + second_count])
+        seconds = result["seconds"][2 : 2 + second_count]
+        return statistics.median(float(second["p99_ms"]) for second in seconds)
 
 
 @contextmanager

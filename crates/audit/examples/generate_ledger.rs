@@ -49,7 +49,7 @@ struct Arguments {
     /// Each has one entry, at the start of the ledger. At most 1,014.
     #[arg(long, default_value_t = 0)]
     idle_streams_per_member: u32,
-    /// The epochs at the end of the ledger, each of which gives one member another second key.
+    /// The epochs at the end of the ledger, each of which gives one member another read key.
     #[arg(long, default_value_t = 1)]
     epoch_count: u32,
 }
@@ -158,7 +158,7 @@ fn build_commits(
         let committee = builder.state.committee().clone();
         let mut next = committee.configuration().clone();
         let key = derive_member_key(MemberId(MEMBER_COUNT + index)).public_key();
-        next.members[(index % MEMBER_COUNT) as usize].second_key = Some(key);
+        next.members[(index % MEMBER_COUNT) as usize].read_keys = vec![key];
         let record =
             ControlRecord::Configuration(sign_configuration_record(&committee, next).into());
         sender.send(builder.commit_batches(vec![builder.build_batch(Vec::new(), vec![record])]))?;
