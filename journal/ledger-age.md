@@ -41,3 +41,31 @@ Splitting the index at the first start took 1.5 s per GiB with all nodes down.
 
 The new table of entry ends had the same fault in a smaller form: one sparse file and one sync per 4 million entries. It is now one hole
 that the same thread splits.
+
+## Streams and epochs
+
+266 epochs took a restart to 1.4 s of CPU time, and a node from 44 to 168 MiB. [stream-state.md](stream-state.md) covers the streams.
+
+| Cause | Change |
+|---|---|
+| Each start verified every proof, in the index and again in each join snapshot | A node does not verify again what it has stored under a checksum. It checks only that each proof follows the previous one |
+| Each stored or transferred proof had all 400 members | The compact form has only the changed ones |
+| A committee copied its record's configuration, and each request to the statement store copied the chain | Both are shared |
+| One connection with an unknown key built the index of clients for every ended epoch | One set of all keys, built once per epoch |
+| A joining node fetched four proofs per round trip | It skips the epochs that change only members |
+| Each read of leaves visited every proof, and a start looked for two loss files per epoch | A binary search, and only the epochs that a recovery has ended |
+
+`benchmarks/ledger_age.py start:new start:streams start:epochs`, one run in a memory file system on a busy machine. The changes were measured only together.
+
+| | New ledger | 409,600 streams | 4,000 epochs |
+|---|---|---|---|
+| Restart until ready, median of three | 0.56 s | 0.61 s | 0.65 s |
+| Its memory | 115 MiB | 173 MiB | 168 MiB |
+| `nuvale status` | 20 ms | 34 ms | 33 ms |
+| A wiped node is ready | 0.7 s | 1.2 s | 2.4 s |
+| The highest memory of any node, before and after that join | 416, 421 MiB | 470, 470 MiB | 520, 519 MiB |
+
+At 150,000/s, p99 with 4,000 epochs was 22 ms in one run, beside 11 and 22 ms for a new ledger. The first runs gave 0.4 to 4.3 s. The epochs were not the cause: the generator had given every member
+a second key, the members signed with the first, and the profile showed single verifications after failed batches.
+
+A joining node still verifies every proof of its snapshot once, in one thread. The check of a change's identities (C7) still visits every epoch.

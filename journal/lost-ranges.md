@@ -68,3 +68,20 @@ A node with known damage therefore reads the signed ranges again and again, in b
 Now no repair of other records writes an unreadable page with any committed block. Only the repair of a block consults the losses, because two
 blocks in one bad page would otherwise wait for each other. A start was a third writer: it ended the log after the page, and its second replay then found no committed block there.
 It now keeps the file itself, by a hard link, and continues on a copy. Checking only the removed bytes for such a page was not enough.
+
+## The split
+
+A replay ended at damaged lost blocks, so a backup without an index gave no report, and if only such backups remained, no command recovered the later entries.
+
+| Option | Verdict |
+|---|---|
+| The replay jumps to `resume` within one index | Every table needs holes, and each reader the rules that the parts of a history have already. Its rows would differ from the archived tables |
+| Rename the later segments into a new part | Checksums cover the segment number, and archives have the objects under the old part |
+| A running survivor joins from its own state | Keeps a true state, but must move the last vote atomically, and does nothing for a backup that exists already |
+| **Copy the later records to a part that continues `resume`** | Chosen. The result is the layout of a node that has fetched around the loss, so reads, audits and archives need no rule. It needs space for the copy |
+
+The resulting state has unconfirmed stream heads, so the node joins before it votes. If all remaining logs are of that kind, nobody can attest a snapshot. The node then executes the installed plan by itself,
+and continues if it reaches the snapshot that the operators have signed. The signatures of the loss are not checked for a split, because the proof of their epoch may lie behind the damage.
+
+A node that keeps its index does not split by itself. All nodes often have the same damage, and would then all lose their confirmed state at once.
+Damage that extends beyond `resume` still ends the new part, and the node fetches the rest from its peers.

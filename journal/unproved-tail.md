@@ -115,3 +115,5 @@ If every other survivor was down since the image, only a receipt remains. `Resto
 - A client whose checkpoint was dropped would have waited for a size that no node had. It now compares its checkpoints with each marked epoch end.
 - A killed client has its newest certificate only in a recent file, which it ignored as torn if the certificate lay beyond its epoch. It then continued without reporting the loss.
 - A restored backup with dropped blocks joined, voted, and never completed its history. Truncating it would destroy the only copy of lost entries, so the node refuses to start.
+- A restored log that ended in a dropped empty block has the certified size, so it passed, and its history never became complete. The start now requires the plan's blocks for a tip
+  of that size unless it is the first. `install` saves even an empty list, because a tip below all of them is certified.

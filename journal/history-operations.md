@@ -1,0 +1,43 @@
+# Operations that read the whole history
+
+## Problem
+
+At 7.1 TB a month, after one year `recovery export` would take a day while appends are stopped, a removal 4 days, and a replaced node's history 9 days.
+A node's restart also ended its verification.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| What does an export read? | Everything; nothing; the end and the known damage | The newest 64 MiB, missing segments, those with recorded damage, and each one after a damaged one. A report can then claim a damaged block, which makes a loss too small and never too large. `declare-loss` corrects that while appends run |
+| What does a removal read? | Everything; only the samples | The samples. The rule of [wipe.md](wipe.md) concerns erasure, and a removed node can return with its copy. A test takes that path. The cost: whoever destroys a removed disk by hand has had no full read |
+| What ties a saved verification to its copy? | A copy ID; a time; each file's inode and change time | The last. A restore copies an ID too, and clocks step back. The model's mutation `ResumeWithOtherFiles` loses an entry without this rule |
+| Does a repeated command resume too? | Save its nonce; begin again | Begin again. Otherwise a wipe could rest on a read of any age |
+| How fast does a verification read? | 256 MiB/s; a latency target; yield to the log | Four threads, each of which waits for a write that has outlasted its previous read. That needs no baseline |
+| How fast is history fetched? | 100 MB/s; the rule of [catch-up](catch-up.md) | That rule, with the node's own commit latency |
+
+## Results
+
+`benchmarks/ledger_age.py`, with seven nodes at 3,000 appends/s on one busy 32-core machine. Each cell is one run, or lists several. The archives were directories in a memory file system.
+
+| Payload | 250 MB | 2,500 MB |
+|---|---|---|
+| Removal, from disks | 0.40 s | 0.38 s |
+| Removal, from archives | 0.36, 0.30 s | 0.35, 0.34 s |
+| Export, from a disk | 0.14 s | 0.23 s. In a memory file system 0.07 s |
+| Export, from an archive | 0.09 s | 0.11 s |
+| Verification, from a disk that read 1.2 GB/s | | At most 4.6 s. p99 28 ms, and 25 ms before it |
+| Verification, from an archive | 0.25 s | 1.4 s. p99 14 ms, and 10 ms before it |
+| Fetching, from a memory file system | | 382 MB/s. p99 8.1 ms, and 7.4 ms before it |
+| Fetching, from archives | 170, 213 MB/s | 291, 291 MB/s. p99 11 ms, and 10 to 12 ms before it |
+
+Without any rate limit, the earlier code fetched at most 240 MB/s, in one thread that spent half of its time hashing. The catch-up threads now hash, each certificate is verified once,
+and a page is written while the next is executed. These three were measured only together. The transfer levels off at about 410 MB/s, far below the hardware, and no thread of the
+fetching node was saturated in a profile. The next suspects are the window of four pages per peer, and the peers' reads of the certificates after each block.
+
+## Wrong guesses
+
+- "An archive's status has its length." Only its writer sets that, so an export took evicted segments as empty, and read the whole archive: 1.1 s in place of 0.1 s.
+  The first test's tail was too short to reach the archive. The benchmark showed it.
+- "A file that a pass has read is verified." One whose damage was only queued was saved too, and a resumed pass skipped it.
+- The first fetch rates counted bytes from before the timer started, and the client's doubling polls rounded each verification up to twice its time.
