@@ -41,6 +41,12 @@ stand-in that records the signed bytes, and the signature replaces the certifica
 The binding is `cryptoki`. Each call runs on a new thread, which costs far less than the signature and leaves no pool to repair after a hang. A semaphore
 of 16 bounds the hung threads. A refused PIN is never repeated, because the writer's retries would lock the token within a second.
 
+## Two signing keys
+
+A submission does not name its key. The first version verified it at once with the newer key, and then with the older. With 400 members that had both keys and signed with the older,
+p99 at the peak was 0.4 to 4 s, because each failure fell back to the slow verification. Both equations now join the batch, and one must hold. `ledger_age.py` then gave a p99 of 25 ms
+for those members, and 28 ms for a new ledger, in one run each on a shared 32-core machine. A member with one key still pays one equation.
+
 ## A refused key
 
 An append with a replaced key waited for its whole timeout. The writer now asks a quorum after a refusal, and ends its entries with the answer. Entries that were sent stay *unknown*, also
