@@ -38,8 +38,11 @@ Uncompressed entries of one byte already needed 7.4 times. The decoder checks th
 
 The protocol's limits count uncompressed bytes. So do flow control, the roles and the length of a read's page, because members can observe those.
 
-**An open risk.** The `zstd` library decides whether a chunk is valid. Its releases have differed in which malformed frames they accept, and its fast Huffman decoder omits a check that the fallback makes. A faulty origin could commit a
-frame that the voters accept and that a later library refuses. The digest covers the content, so no entry can change, but that block would be unreadable there. Before an upgrade of the library, audit the ledger with the new build.
+**One verdict on every processor.** The `zstd` library decides whether a chunk is valid. Its fast Huffman decoder, which x86 processors without BMI2 skip, does not check that a stream is used up.
+A frame with one extra byte per stream was accepted by it and refused by the other decoder, so a faulty origin could have committed a block that some nodes cannot read. The build now disables the fast decoder,
+which costs 4% of the decompression, and a test has that frame. The library has no switch for it at run time, so a node must be built with the repository's `.cargo/config.toml`.
+
+A later release of the library could still refuse a malformed frame that this one accepts. The digest covers the content, so no entry could change. Before such an upgrade, audit the ledger with the new build.
 
 ## Reads
 
