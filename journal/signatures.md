@@ -159,6 +159,18 @@ Four runs of the second row had a stall of 0.5 to 1 s, which also lowers their c
 
 A turn now verifies the batches of all its connections together. Alone, that was not measured in a node. The table above gives its bound: it moves signatures from the first rows to the last.
 
+### What is left
+
+The EPYC machine takes 2.4 times its limit. The multiplication has 275 instructions for 161 arithmetic ones, and spills to slots that are not aligned. These variants ran only on the Intel machine,
+whose pipes are already full. Each range is of three runs in batches of 16:
+
+| Variant | µs | |
+|---|---|---|
+| The kept code | 4.1 to 4.3 | |
+| Volatile loads of the right factor: 230 instructions and no spills | 4.2 to 4.3 | Not kept. Try it on Zen 3 |
+| Also inlined, by column, in groups of three products, with sums on the multipliers, with the carries in a call, or prefetching six additions ahead | 4.1 to 4.4 | No gain |
+| Also 16 teeth for the basepoint, which had gained nothing before the `asm!` | 3.8 to 4.0 | Not kept: 6 MiB more per process, and not measured in a node, where other work evicts the table |
+
 ### Not built
 
 | Idea | Why not |
