@@ -17,6 +17,7 @@ Each design record has the problem, every option that was tried with its numbers
 - [What faulty nodes can make the others log and wait for](faulty-load.md)
 - [Catching up](catch-up.md)
 - [Large clusters](large-clusters.md)
+- [Roles in large clusters](large-cluster-roles.md)
 
 ## Speed of appends
 

@@ -53,3 +53,18 @@ Ed25519 lists. They are faster for every party at 7, 31 and 100 nodes, by 1.3 ti
 about 3 times for its leader. Each vote is evidence by itself, and a receipt verifies with any Ed25519
 library. BLS wins only on size, by a factor of 22 at 100 nodes. It deserves another look above about 130
 nodes, or if the bandwidth for sending certificates to clients becomes the limit.
+
+## Again, with echoes and tables per key
+
+A block now has a lock and a certificate of `quorum` signatures each. One core of a busy machine with IFMA, in µs: the range of three runs, each the median of 201 samples.
+BLS votes were uncompressed this time, which makes aggregation cheap. Signing one takes 176 to 230 µs.
+
+| n | Ed25519 list, first use of the keys | With their tables | BLS: aggregate; verify | A node's share of a core, computed | Receipt of 500 B as JSON |
+|---|---|---|---|---|---|
+| 7 | 341 to 423 | 18 to 24 | 7; 1,059 to 1,121 | 2% at 500 blocks/s | 2,286 B |
+| 31 | 402 to 470 | 52 to 71 | 21; 1,076 to 1,134 | 3% at 260 blocks/s | 4,813 B |
+| 100 | 1,083 to 1,186 | 150 to 152 | 60 to 90; 1,145 to 1,179 | 4% at 125 blocks/s | About 12,100 B, computed |
+
+A client verifies one certificate per block in which it has entries: at most 2% of a core at 100 nodes. A single receipt in a new process costs the first column.
+BLS would take 30% of the consensus thread at 100 nodes, and about 3 ms more on the path of each commit, so the lists stay. It would save bytes: the leader and the collector each send about
+55 MB/s of signatures there.

@@ -1,5 +1,7 @@
 # Large clusters
 
+[Roles](large-cluster-roles.md) have since replaced the fixed groups, the choice of relays and the intervals of this design.
+
 ## Problem
 
 31 and 100 nodes should carry 150,000 entries/s with a p99 under 50 ms. With fixed relay groups they did not even carry the

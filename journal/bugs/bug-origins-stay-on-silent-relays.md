@@ -28,3 +28,5 @@ overloaded, and a batch that the leader defers causes no fetch, so its origin le
 
 **Tests.** `a_busy_origin_leaves_silent_relays_that_are_most_of_their_group`. The open part is
 `known_issue_silent_relays_replace_no_honest_leader_on_slow_machines`, which is expected to fail.
+
+**Later.** With [roles](../large-cluster-roles.md#relays), 33 silent relays of 100 failed no append on 8-core machines. That test, on 4 cores, still fails.
