@@ -83,3 +83,15 @@ Twelve weakened rules each fork 7 nodes. Among them are a vote without a counter
 a lock of four echoes, and a vote or a report without a lock. The model of the writes fails if the lock is logged after the vote. The exhaustive test of recovery plans also runs with locks.
 
 [commit-waits.md](commit-waits.md) has the figures of the finished rule.
+
+## The rule alone, on one machine
+
+Commit fceb19af against its parent, in three alternating runs on a quiet 32-core machine without AVX-512. Each cell lists the runs' p50 / p99 in ms, and then the nodes' median cores.
+
+| Load | Before | With the echo round |
+|---|---|---|
+| 150,000/s | 10.9 / 21.8, 11.4 / 19.6, 12.0 / 18.8; 14.1 | 10.9 / 16.1, 18.4 / 34.4, 11.0 / 16.3; 15.2 |
+| The same with two nodes down | 16.8 / 22.8, 17.1 / 23.5, 17.3 / 24.2; 8.9 | 9.7 / 14.9, 10.7 / 17.6, 9.7 / 14.5; 11.5 |
+| 3,000/s | 4.5 / 6.6, 5.4 / 8.2, 4.6 / 7.3; 7.9 | 4.4 / 8.1, 4.7 / 36.3, 4.5 / 15.6; 9.2 |
+
+The host withheld 3.8 cores in the run with 18.4 ms. Two nodes down no longer cost any latency. At 3,000/s the echoes cost 16% more CPU time, and p99 was higher in all three pairs. That cause is not found.

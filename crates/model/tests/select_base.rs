@@ -2,8 +2,8 @@
 
 use nuvale_consensus::{BlockKey, ReportedChain, Selection, select_base};
 use nuvale_model::{Action, BlockIndex, Report, Scope, State};
-use nuvale_types::fixtures::build_committee;
-use nuvale_types::{Committee, Digest, Height, NodeId, View};
+use nuvale_types::fixtures::build_committee_with_version;
+use nuvale_types::{Committee, Digest, FormatVersion, Height, NodeId, View};
 use stateright::{Checker, Model, Property};
 
 fn build_key(state: &State, block: BlockIndex) -> BlockKey {
@@ -75,7 +75,9 @@ impl Model for Comparison {
 
 fn compare_in_scope(scope: Scope, thread_count: usize) {
     let scope = scope.reduce();
-    let committee = build_committee(scope.quorums.node_count as u16, 1);
+    let format_version = if scope.has_echo_round { FormatVersion::V2 } else { FormatVersion::V1 };
+    let committee =
+        build_committee_with_version(scope.quorums.node_count as u16, 1, format_version);
     assert_eq!(committee.quorums(), scope.quorums);
     let checker = Comparison(scope, committee).checker().threads(thread_count).spawn_dfs().join();
     println!("{scope:?}: {} states", checker.unique_state_count());

@@ -10,8 +10,8 @@ use nuvale_execution::fixtures::{Branch, Tampering};
 use nuvale_execution::{FullBlock, Recovered};
 use nuvale_recovery::SurvivorReport;
 use nuvale_types::encoding::encode;
-use nuvale_types::fixtures::{build_committee, derive_host_key};
-use nuvale_types::{Block, Committee, Domain, LedgerId, NodeId, SigningKey};
+use nuvale_types::fixtures::{build_committee_with_version, derive_host_key};
+use nuvale_types::{Block, Committee, Domain, FormatVersion, LedgerId, NodeId, SigningKey};
 
 use super::disaster::{destroy_site, format_export, format_removals, install_plan};
 use crate::support::{Invocation, Load, TestCluster, wait_until};
@@ -36,7 +36,8 @@ pub fn write_report(path: &Path, node_id: NodeId, host_key: &SigningKey, report:
 /// Nodes 4, 5 and 6 are lost. Node 1 led the view.
 #[tokio::test]
 async fn a_leader_that_omits_a_parent_is_named_and_the_acknowledged_entry_is_kept() {
-    let (directory, committee) = (tempfile::tempdir().unwrap(), build_committee(7, 1));
+    let (directory, committee) =
+        (tempfile::tempdir().unwrap(), build_committee_with_version(7, 1, FormatVersion::V1));
     write_cluster_file(directory.path().join("cluster.toml"), committee.configuration()).unwrap();
     let first = Branch::new(committee).add_entries(&["first"]);
     let acknowledged = first.add_entries(&["acknowledged"]);
