@@ -50,7 +50,7 @@ By thread on 4,000 connections, without IFMA, in µs per submission. The first c
 | Constant batch and block intervals of 1 and 2 ms, and no wait for the leader's disk | Peak 10.5 / 15.2, 13.0 / 19.4 | 11.0 / 16.1 | No: no gain, and the rules are for slow networks, where this was not tried |
 | 12 SDK threads in place of 8 | Connections: p99 43 to 50 | 44 to 54, and 0.7 cores more | No |
 | Prefetching the next writer's state | The same | 46.5 | No |
-| One encoding of a certificate per commit, no copy into the request's frame, one check of a role per epoch, no lock for the entry limit | Together 0.2 cores in a profile | Not measured | Yes |
+| One encoding of a certificate per commit, no copy into the request's frame, one check of a role per epoch, no lock for the entry limit | Together 0.2 cores in a profile | Not measured | Yes, except the check per epoch. `nuvale block` changes no epoch, so a blocked key kept appending on its open connections |
 | `TCP_QUICKACK` off, in a model of the traffic | 2.41 segments per submission | 2.37 | No |
 
 Huge pages cost a node 130 to 170 MiB, probably because each of its threads fills whole pages of every size class. Retaining fewer pages and purging in smaller units changed nothing.

@@ -47,10 +47,6 @@ impl Membership {
         self.committee.borrow().clone()
     }
 
-    pub fn get_epoch(&self) -> Epoch {
-        self.committee.borrow().epoch()
-    }
-
     /// The committee that tells which peers exist and where they are.
     pub fn get_newest_committee(&self) -> Arc<Committee> {
         std::cmp::max_by_key(

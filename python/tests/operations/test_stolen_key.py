@@ -108,6 +108,17 @@ def test_a_suspension_and_a_block_can_be_undone(cluster: LocalCluster) -> None:
     assert cluster.create_client(1, pinned_node=0).open_stream().append(b"entry").member_id == 1
 
 
+def test_a_block_refuses_the_next_append_of_an_open_writer(cluster: LocalCluster) -> None:
+    writer = cluster.create_client(1, pinned_node=0, timeout=10).open_stream()
+    # The node authorizes the first request with the call, and later ones on another path.
+    for _ in range(5):
+        writer.append(b"before the block")
+    run_command(BINARY, "block", "--cluster-dir", cluster.directory, "--node", 0, "member:1")
+    wait_for_record(cluster, 0, event="key_blocked")
+    with pytest.raises(nuvale.NuvaleError, match="blocked the key"):
+        writer.append(b"after the block")
+
+
 def test_the_log_names_peers_auditors_and_unknown_keys(
     cluster: LocalCluster, tmp_path: Path
 ) -> None:

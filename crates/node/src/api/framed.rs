@@ -15,7 +15,6 @@ use nuvale_api::proto::{AppendRequest, AppendResponse, FramedAppendResponse};
 use nuvale_api::tls::{FrameBuffer, TlsSocket};
 use nuvale_flow::CallId;
 use nuvale_stages::Reply;
-use nuvale_types::Epoch;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
@@ -100,14 +99,8 @@ impl FramedCall {
         self.caller.requests.try_reserve(length)
     }
 
-    /// Roles change only with the epoch, so `checked_epoch` saves the check for most requests.
-    pub fn check_role(&self, checked_epoch: &mut Option<Epoch>) -> Result<(), Status> {
-        let epoch = Some(self.prover.call.served.membership.get_epoch());
-        if *checked_epoch != epoch {
-            self.prover.call.check_role()?;
-            *checked_epoch = epoch;
-        }
-        Ok(())
+    pub fn check_role(&self) -> Result<(), Status> {
+        self.prover.call.check_role()
     }
 
     pub fn flush_responses(&self) {
