@@ -156,7 +156,8 @@ async fn date_entries(
 }
 
 enum Source {
-    Ledger(Box<Reader>),
+    /// With the only member to export, because a faulty node can send the content of any leaf.
+    Ledger(Box<Reader>, Option<MemberId>),
     Member(MemberReader),
 }
 
@@ -175,13 +176,15 @@ impl Source {
             true => client.follow(from, u64::MAX, 0),
             false => client.read_range(from, u64::MAX, 0),
         };
-        Ok(Self::Ledger(reader.restrict_to_times(times).into()))
+        Ok(Self::Ledger(reader.restrict_to_times(times).into(), member_id))
     }
 
     async fn read_page(&mut self) -> Result<Option<Vec<(Position, Entry)>>, Error> {
         Ok(match self {
-            Self::Ledger(reader) => reader.next_page().await?.map(|page| {
-                page.leaves.into_iter().filter_map(|it| Some((it.position, it.entry?))).collect()
+            Self::Ledger(reader, member_id) => reader.next_page().await?.map(|page| {
+                (page.leaves.into_iter().filter_map(|it| Some((it.position, it.entry?))))
+                    .filter(|(_, entry)| member_id.is_none_or(|id| id == entry.member_id))
+                    .collect()
             }),
             Self::Member(reader) => Some(reader.next_page().await?).filter(|it| !it.is_empty()),
         })
@@ -189,7 +192,7 @@ impl Source {
 
     fn count_remaining(&self) -> u64 {
         match self {
-            Self::Ledger(reader) => reader.count_remaining_leaves(),
+            Self::Ledger(reader, _) => reader.count_remaining_leaves(),
             Self::Member(reader) => reader.count_remaining_entries(),
         }
     }

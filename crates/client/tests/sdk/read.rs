@@ -3,11 +3,13 @@ use std::time::{Duration, SystemTime};
 
 use nuvale_api::files::generate_key;
 use nuvale_client::{
-    AppendError, Client, ClientOptions, Error, Reader, Rejection, StreamOptions, TimeRange,
+    AppendError, Client, ClientOptions, Error, ExportOptions, Reader, Rejection, StreamOptions,
+    TimeRange,
 };
-use nuvale_types::fixtures::{derive_auditor_key, derive_member_key};
+use nuvale_types::fixtures::{build_configuration, derive_auditor_key, derive_member_key};
 use nuvale_types::{
-    AuditorId, Checkpoint, Digest, Epoch, Member, MemberId, NodeId, Position, StreamId, StreamKey,
+    AuditorId, Checkpoint, Digest, Epoch, FormatVersion, Member, MemberId, NodeId, Position,
+    StreamId, StreamKey,
 };
 use parking_lot::Mutex;
 
@@ -50,6 +52,30 @@ async fn follower_continues_on_another_node() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     assert_eq!(follower.await.unwrap(), payloads);
+}
+
+/// The mock nodes send every member's content, as a faulty node can.
+#[tokio::test]
+async fn the_export_of_a_reused_member_id_has_no_entry_of_another_member() {
+    let (mut genesis, member_id) = (build_configuration(4, 2), MemberId(1));
+    genesis.format_version = FormatVersion::V1;
+    genesis.members[1].key = derive_member_key(MemberId(9)).public_key();
+    let (mock, key) = (MockCluster::start_from(genesis).await, derive_member_key(member_id));
+    let mut configuration = mock.genesis.clone();
+    configuration.members.pop();
+    mock.lock_ledger().change_configuration(configuration.clone());
+    configuration.members.push(Member::new(member_id, key.public_key()));
+    mock.lock_ledger().change_configuration(configuration);
+    let expected = build_payloads("own", 3);
+    mock.lock_ledger().commit_entries(STREAM, &build_payloads("foreign", 10));
+    mock.lock_ledger().commit_entries(StreamKey { member_id, ..STREAM }, &expected);
+
+    let client = Client::new(mock.cluster.clone(), key, ClientOptions::default());
+    let (mut export, mut payloads) = (client.export(ExportOptions::default()), Vec::new());
+    while let Some(page) = export.next_page().await.unwrap() {
+        payloads.extend(page.into_iter().map(|row| row.entry.payload));
+    }
+    assert_eq!(payloads, expected);
 }
 
 #[tokio::test]

@@ -111,7 +111,10 @@ pub struct MockCluster {
 
 impl MockCluster {
     pub async fn start() -> Self {
-        let mut genesis = build_configuration(4, 2);
+        Self::start_from(build_configuration(4, 2)).await
+    }
+
+    pub async fn start_from(mut genesis: Configuration) -> Self {
         genesis.limits.max_streams_per_member = 4;
         let mut listeners = Vec::new();
         for node in &mut genesis.nodes {
