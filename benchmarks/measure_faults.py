@@ -14,6 +14,7 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 WORKLOADS = Path(__file__).resolve().parent.parent / "workloads"
 # Long enough to open 4,000 streams.
@@ -72,7 +73,7 @@ def run_cluster(executable: str, directory: Path, node_count: int) -> Iterator[N
             process.terminate()
 
 
-def read_status(executable: str, directory: Path) -> dict:
+def read_status(executable: str, directory: Path) -> dict[str, Any]:
     command = [
         executable,
         "status",
@@ -80,7 +81,9 @@ def read_status(executable: str, directory: Path) -> dict:
         f"--cluster={directory}",
         f"--key={directory / 'auditor.key'}",
     ]
-    return json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
+    output = subprocess.run(command, capture_output=True, check=True).stdout
+    status: dict[str, Any] = json.loads(output)
+    return status
 
 
 def starve_followers(executable: str, directory: Path) -> None:
@@ -98,7 +101,7 @@ def starve_followers(executable: str, directory: Path) -> None:
         )
 
 
-def measure_catch_up(executable: str, directory: Path, bench: subprocess.Popen) -> str:
+def measure_catch_up(executable: str, directory: Path, bench: subprocess.Popen[bytes]) -> str:
     """Returns the time from now until every node is current."""
     started_at = time.monotonic()
     while bench.poll() is None:
