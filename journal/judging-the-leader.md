@@ -55,8 +55,14 @@ The last row is sensitive to timing: its cases changed sides several times durin
 - **That takeovers of pages made a catch-up under 80% of padding take over 60 s.** A factor of 3 instead of 2 changed nothing. The view no longer failed, so its leader's heartbeats took a
   fifth of the remaining link. A node that has paused the live traffic now gets none, and the four cases take 39 to 44 s.
 
-A leader that shows its blocks to only a quorum no longer forces a second round, because the others fetch them. The test that it is replaced now also accepts a latency under 25 ms, and
-adds a second node that withholds votes.
+A leader that shows its blocks to only a quorum no longer forces a second round, because the others fetch them. One test requires a latency under 25 ms then. Another sends the votes
+through the leader, and requires its replacement.
+
+## Framing through a confirmed offer
+
+A node without writers has no round trip in its view timeout, which is then 100 ms. With round trips of 60 ms, a leader that must fetch an offered batch needs longer. Two origins that sent their
+batches to only some followers so caused 1 to 4 view changes in 10 simulated seconds, in 7 of 8 cases. An offer is now due three of its own round trips after it was sent, as a sample is, and none does.
+Three round trips from the confirmation were too many: a quorum with a lagging node missed its 2 s.
 
 ## Open
 

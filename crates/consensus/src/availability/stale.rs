@@ -10,16 +10,21 @@ use nuvale_execution::BatchEffect;
 use nuvale_types::{Digest, NodeId};
 
 use super::confirmation::Confirmations;
+use super::sampling::ROUND_TRIP_COUNT;
 use super::{Pool, PooledBatch, Source};
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
 use crate::message::MAX_LISTED_DIGESTS;
 use crate::{Message, Timestamp};
 
+/// Limits what a slow confirmation adds to the leader's time.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(100);
+
 #[derive(Clone, Debug)]
 struct Offer {
     digest: Digest,
     effect: BatchEffect,
+    first_sent_at: Timestamp,
     /// The first offer, or the end of the time for which the leader may pace the batch.
     due_at: Timestamp,
     confirmations: Confirmations,
@@ -57,9 +62,15 @@ impl StaleBatches {
         self.offers.values().map(|offer| offer.due_at).min()
     }
 
-    /// Since when the leader has owed the commit of an offered batch, which a quorum holds.
+    /// Since when the leader has owed the commit of an offered batch, which a quorum holds. A node without
+    /// writers has no round trip in its view timeout, so the confirmation's own round trip is allowed for.
     pub fn find_oldest_confirmed_time(&self) -> Option<Timestamp> {
-        let find_time = |offer: &Offer| Some(offer.confirmations.confirmed_at?.max(offer.due_at));
+        let find_time = |offer: &Offer| {
+            let confirmed_at = offer.confirmations.confirmed_at?;
+            let round_trip = (confirmed_at - offer.first_sent_at).min(MAX_ROUND_TRIP);
+            let due_at = offer.first_sent_at + ROUND_TRIP_COUNT * round_trip;
+            Some(due_at.max(confirmed_at).max(offer.due_at))
+        };
         self.offers.values().filter_map(find_time).min()
     }
 
@@ -115,6 +126,7 @@ impl StaleBatches {
             let offer = Offer {
                 digest: pooled.batch.digest(),
                 effect: *effect,
+                first_sent_at: now,
                 due_at,
                 confirmations: Confirmations::default(),
                 sent_at: now,

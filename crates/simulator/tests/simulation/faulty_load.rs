@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use nuvale_consensus::{Message, VoteRouting};
 use nuvale_execution::LogRecord;
 use nuvale_simulator::{Fault, HostIndex, Packet, Scenario, Simulation, Violation};
 use nuvale_testkit::faults::iter_untimed_behavior_names;
@@ -62,9 +63,15 @@ fn start_faulty_cluster(
     behavior: &str,
     offsets: [usize; 2],
 ) -> Result<(Simulation, Vec<HostIndex>), Violation> {
-    let faults = vec![Fault::Behaviors];
-    let mut simulation =
-        Simulation::new(Scenario { faults, ..Scenario::new(NODE_COUNT as u16, 0) });
+    start_faulty_scenario(Scenario::new(NODE_COUNT as u16, 0), behavior, offsets)
+}
+
+fn start_faulty_scenario(
+    scenario: Scenario,
+    behavior: &str,
+    offsets: [usize; 2],
+) -> Result<(Simulation, Vec<HostIndex>), Violation> {
+    let mut simulation = Simulation::new(Scenario { faults: vec![Fault::Behaviors], ..scenario });
     simulation.wait_for_convergence()?;
     let leader = usize::from(simulation.get_status(0).leader_id.0);
     let faulty = offsets.map(|offset| (leader + offset) % NODE_COUNT);
@@ -96,18 +103,28 @@ fn no_behavior_keeps_latency_high_or_fills_the_log() {
     });
 }
 
-/// The followers that it omits fetch its blocks, so it delays a commit only if a second node withholds votes.
+/// The followers that it omits fetch its blocks, and all form the certificates themselves.
 #[test]
-fn a_leader_that_delays_certificates_is_replaced_at_a_low_rate_or_delays_nothing()
--> Result<(), Violation> {
+fn a_leader_cannot_delay_certificates_if_votes_are_broadcast() -> Result<(), Violation> {
     for behavior in ["delay-certificates", "delay-certificates,withhold-votes"] {
         let (mut simulation, honest) = start_faulty_cluster(behavior, [0, 3])?;
-        let view = simulation.get_status(honest[0]).view;
         let (interval, duration) = (Duration::from_millis(200), Duration::from_secs(6));
         let latency = measure_max_latency(&mut simulation, &honest, interval, duration)?;
-        let is_replaced = simulation.get_status(honest[0]).view > view;
-        assert!(is_replaced || latency < MAX_LATENCY / 2, "{behavior}: latency {latency:?}");
+        assert!(latency < MAX_LATENCY / 2, "{behavior}: latency {latency:?}");
     }
+    Ok(())
+}
+
+/// With `VoteRouting::Leader`, the followers depend on its certificates.
+#[test]
+fn a_leader_that_delays_certificates_is_replaced_at_a_low_rate() -> Result<(), Violation> {
+    let scenario =
+        Scenario { vote_routing: VoteRouting::Leader, ..Scenario::new(NODE_COUNT as u16, 0) };
+    let (mut simulation, honest) = start_faulty_scenario(scenario, "delay-certificates", [0, 3])?;
+    let view = simulation.get_status(honest[0]).view;
+    let (interval, duration) = (Duration::from_millis(200), Duration::from_secs(6));
+    let latency = measure_max_latency(&mut simulation, &honest, interval, duration)?;
+    assert!(simulation.get_status(honest[0]).view > view, "latency {latency:?}");
     Ok(())
 }
 
@@ -235,4 +252,50 @@ fn a_leader_without_two_links_delays_no_append_by_a_second() -> Result<(), Viola
     assert!(!simulation.get_acknowledgements().is_empty());
     assert!(latency < Duration::from_secs(1), "latency {latency:?}");
     Ok(())
+}
+
+/// Two followers time out on the leader, so that the others sample their batches. They send nothing but
+/// timeouts to the leader and to all but `recipient_count` of the honest followers.
+fn count_view_changes_with_selective_origins(
+    recipient_count: usize,
+    has_honest_writer: bool,
+    network_delay: Duration,
+) -> Result<u64, Violation> {
+    let mut simulation =
+        Simulation::new(Scenario { network_delay, ..Scenario::new(NODE_COUNT as u16, 0) });
+    simulation.wait_for_convergence()?;
+    simulation.run_for(REACTION_TIME)?;
+    let leader = usize::from(simulation.get_status(0).leader_id.0);
+    let view = simulation.get_status(leader).view;
+    let get_host = |offset| (leader + offset) % NODE_COUNT;
+    let faulty = [5, 6].map(get_host);
+    let recipients = Vec::from_iter((1..=recipient_count).map(get_host));
+    simulation.set_packet_filter(move |sender, recipient, packet| match faulty.contains(&sender) {
+        true => {
+            recipients.contains(&recipient)
+                || matches!(packet.find_message(), Some(Message::Timeouts(_)))
+        }
+        false => sender != leader || !faulty.contains(&recipient),
+    });
+    let hosts = Vec::from_iter(faulty.into_iter().chain(has_honest_writer.then(|| get_host(1))));
+    for (client_index, host) in hosts.iter().enumerate() {
+        simulation.start_pinned_client(client_index as u32, *host);
+    }
+    let (interval, duration) = (Duration::from_millis(10), Duration::from_secs(10));
+    measure_max_latency(&mut simulation, &hosts, interval, duration)?;
+    assert!(simulation.get_status(leader).committed_size > 0);
+    Ok(simulation.get_status(leader).view.0 - view.0)
+}
+
+#[test]
+fn origins_that_select_their_recipients_depose_no_honest_leader() {
+    let delays = [200, 5000, 30_000].map(Duration::from_micros);
+    let cases = (1..=4).flat_map(|count| [(count, false), (count, true)]);
+    let cases = Vec::from_iter(cases.flat_map(|case| delays.map(|delay| (case, delay))));
+    let run_case = |case @ ((recipient_count, has_honest_writer), delay)| {
+        (case, count_view_changes_with_selective_origins(recipient_count, has_honest_writer, delay))
+    };
+    let failures: Vec<_> =
+        cases.into_par_iter().map(run_case).filter(|(_, result)| *result != Ok(0)).collect();
+    assert!(failures.is_empty(), "{failures:?}");
 }
