@@ -72,7 +72,8 @@ impl Client {
         let (failure_sender, mut failed_nodes) = mpsc::unbounded_channel();
         let (attempt, failure_sender) = (&attempt, &failure_sender);
         let ask_node = |node_id| async move {
-            let report_failure = move |_: &NodeError| _ = failure_sender.send(node_id);
+            let report_failure =
+                move |error: &NodeError| _ = failure_sender.send((node_id, error.clone()));
             let attempt = |node| attempt(node).inspect_err(report_failure);
             (node_id, self.retry_on_node(node_id, attempt).await)
         };
@@ -80,11 +81,13 @@ impl Client {
         let (mut requests, mut last_error) = (FuturesUnordered::new(), Error::NoAgreement);
         // A node that has failed is retried, and no longer counted on.
         let (mut awaited_nodes, mut agreeing_nodes) = (BTreeSet::new(), Vec::new());
+        // The timeouts of unreachable nodes can end the wait just before those of nodes that state a cause.
+        let mut stated_error = Error::NoAgreement;
         let mut timeout = Box::pin(tokio::time::sleep(CONFIRMATION_TIMEOUT));
         let transfer_deadline = read_time() + get_max_transfer_duration(self.0.options.timeout);
         while let missing_count @ 1.. = required_count - agreeing_nodes.len() {
             if requests.len() + candidates.len() < missing_count {
-                return Err(last_error);
+                return Err(select_error(stated_error, last_error));
             }
             for node_id in
                 candidates.by_ref().take(missing_count.saturating_sub(awaited_nodes.len()))
@@ -102,7 +105,10 @@ impl Client {
                         Err(error) => last_error = select_error(last_error, error),
                     }
                 }
-                Some(node_id) = failed_nodes.recv() => {
+                Some((node_id, error)) = failed_nodes.recv() => {
+                    if matches!(error, NodeError::Unavailable(_)) {
+                        stated_error = self.build_timeout_error(node_id, error);
+                    }
                     awaited_nodes.remove(&node_id);
                     continue;
                 }
