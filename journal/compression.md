@@ -41,7 +41,9 @@ The protocol's limits count uncompressed bytes. So do flow control, the roles an
 **One verdict on every processor.** The `zstd` library decides whether a chunk is valid. Its fast Huffman decoder, which x86 processors without BMI2 skip, does not check that a stream is used up.
 A frame with one extra byte per stream was accepted by it and refused by the other decoder, so a faulty origin could have committed a block that some nodes cannot read. The build now disables the fast decoder,
 which costs 4% of the decompression, and a test has that frame. The library has no switch for it at run time, so a node must be built with the repository's `.cargo/config.toml`.
-`cargo install --git` does not read that file, so the node's build script fails without the flag. The SDK and the wheels need none: they decode only batches that strict voters have accepted.
+`cargo install --git` does not read that file, so the build script of `nuvale-storage`, which nodes and auditors link, fails without the flag. The SDK and the wheels decompress no batch.
+Checking only voters was a wrong first guess. Of 300,000 frames with up to two flipped bits, the fast decoder accepted 41,594 that the strict one refused, and returned other bytes for 4,162 that both accepted.
+Its C and assembly versions had the same counts. The strict decoder gave the same result for every frame with and without BMI2. No other architecture was compared.
 `ZSTD_d_disableHuffmanAssembly` is no substitute, since it selects the fast decoder's C version. A format without Huffman literals would need no flag, but compresses less. It was not measured.
 
 A later release of the library could still refuse a malformed frame that this one accepts. The digest covers the content, so no entry could change. Before such an upgrade, audit the ledger with the new build.

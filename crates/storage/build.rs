@@ -1,5 +1,5 @@
-//! Refuses to build a node whose Zstandard decoder accepts malformed Huffman streams on some processors.
-//! It could vote for a batch that other builds cannot read. See `journal/compression.md`.
+//! Fails the build of a node or an auditor that would use Zstandard's fast Huffman decoder. That decoder
+//! accepts other malformed batches than the strict one, or returns other bytes. See `journal/compression.md`.
 
 use std::env;
 
