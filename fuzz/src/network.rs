@@ -67,7 +67,7 @@ impl Node {
         let recovered = Replay::new(CommittedState::new(GENESIS.clone())).finish();
         let (key, counter) = (derive_enclave_key(node_id), Counter::default());
         Self {
-            replica: Replica::new(options, recovered, counter, &[], now),
+            replica: Replica::new(options, recovered, counter.clone(), &[], now),
             signer: Signer::new(key, GENESIS.ledger_id(), true, Some(counter)),
             record_count: 0,
             committed_blocks: Vec::new(),
@@ -163,6 +163,8 @@ impl Network {
             Output::Commit(commit) => return self.record_commit(sender, &commit),
             // No client waits for an answer here.
             Output::DiscardBatch(_) => return,
+            // All nodes are connected directly, so no message has a relay.
+            Output::SetRoles(_) => return,
             Output::StoreEvidence(evidence) => return assert_eq!(evidence.node_id, FAULTY_NODE_ID),
             Output::StoreEpochs(_) => panic!("no operator has signed a recovery plan"),
             Output::ServePage { recipient, epoch, request } => {
