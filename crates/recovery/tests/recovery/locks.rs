@@ -1,8 +1,9 @@
 //! C6 with an echo round: one survivor may hold the only copy of a committed block, and its lock shows that.
 
+use nuvale_execution::fixtures::Tampering;
 use nuvale_recovery::{Named, Refusal, SurvivorReport, UnprovedTail};
 use nuvale_types::fixtures::{collect_signatures, derive_host_key};
-use nuvale_types::{EpochChain, Header, Lock, LockKind, Statement};
+use nuvale_types::{EpochChain, Header, Lock, LockKind, Statement, View};
 
 use super::*;
 use crate::counting::{export_log, plan_with_epochs};
@@ -50,4 +51,35 @@ fn a_fork_without_a_valid_lock_is_refused() {
         let result = plan_tip(&reports);
         assert!(matches!(result, Err(Refusal::UnprovedTail(UnprovedTail::Fork(_)))), "{result:?}");
     }
+}
+
+/// Node 1 led the view. Nodes 2 and 3 have voted for the acknowledged block.
+#[test]
+fn a_report_that_omits_a_parent_cannot_displace_a_locked_block() {
+    let (common, acknowledged) = (build_branch(&["a"]), build_branch(&["a", "acknowledged"]));
+    let conflicting = build_branch(&["a", "x"]).add_pipelined_entry("y");
+    let mut reports = vec![
+        export_log(0, &conflicting, Some(&common)),
+        export_log(1, &conflicting, Some(&common)),
+        export_log(2, &acknowledged, Some(&acknowledged)),
+        export_log(3, &acknowledged, Some(&acknowledged)),
+    ];
+    reports[1].value.recovered = Tampering::OmitAncestors.apply(conflicting.replay_log());
+    assert_eq!(plan_tip(&reports).unwrap(), acknowledged.get_tip());
+    reports.remove(1);
+    assert_eq!(plan_tip(&reports).unwrap(), acknowledged.get_tip());
+}
+
+/// Node 0 has voted for a block that no quorum has, and view 2 has discarded it.
+#[test]
+fn a_later_view_replaces_a_longer_locked_chain() {
+    let common = build_branch(&["a"]);
+    let longer = common.add_entries(&["b"]).add_pipelined_entry("c");
+    let later = common.enter_view(View(2)).add_entries(&["x"]);
+    let reports = [
+        export_log(0, &longer, Some(&longer)),
+        export_log(2, &longer, Some(&common)),
+        export_log(3, &later, Some(&later)),
+    ];
+    assert_eq!(plan_tip(&reports).unwrap(), later.get_tip());
 }
