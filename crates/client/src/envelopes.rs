@@ -44,8 +44,10 @@ impl Client {
         if payload.is_empty() {
             return Err(Rejection::Empty);
         }
+        let encode_unchecked =
+            || self.cluster().get_envelope_format().encode_entry(envelope, payload);
         let encode = || {
-            let stored = self.cluster().get_envelope_format().encode_entry(envelope, payload)?;
+            let stored = encode_unchecked()?;
             let committee = self.cluster().get_committee();
             match envelope.recipients.iter().find(|id| committee.get_member(**id).is_err()) {
                 Some(id) => Err(EnvelopeError::UnknownRecipient(*id)),
@@ -56,7 +58,15 @@ impl Client {
             Err(EnvelopeError::Inactive | EnvelopeError::UnknownRecipient(_)) => {
                 let search = Box::pin(self.fetch_epochs_until(|| encode().is_ok()));
                 search.await.map_err(Rejection::NotSent)?;
-                Ok(encode()?)
+                let result = encode();
+                // The outcome of a committed key is a repeat or a conflict, even if a recipient is revoked.
+                if let Err(EnvelopeError::UnknownRecipient(_)) = result
+                    && let Some(key) = &envelope.idempotency_key
+                    && Box::pin(self.is_key_committed(key)).await.map_err(Rejection::NotSent)?
+                {
+                    return Ok(encode_unchecked()?);
+                }
+                Ok(result?)
             }
             result => Ok(result?),
         }

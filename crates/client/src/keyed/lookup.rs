@@ -5,9 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use nuvale_api::proto;
 use nuvale_flow::limits::CATCH_UP_WAIT;
-use nuvale_types::StreamHead;
 use nuvale_types::encoding::decode;
 use nuvale_types::envelope::{KEYED_STREAM_ID, KeyDigest};
+use nuvale_types::{StreamHead, StreamKey};
 
 use crate::client::Node;
 use crate::{Client, Error, NodeError};
@@ -56,6 +56,15 @@ impl Client {
         };
         let fetch = |node: Node| node.fetch_lookup(digests, LookupLength::Exactly(length));
         Box::pin(self.ask_until_agreement(fetch)).await
+    }
+
+    /// True for every `key` of this member that was acknowledged before the call, within the retention period.
+    pub(crate) async fn is_key_committed(&self, key: &str) -> Result<bool, Error> {
+        let member_id = self.get_member_id().await?;
+        let stream = StreamKey { member_id, stream_id: KEYED_STREAM_ID };
+        let length = LookupLength::Exactly(self.find_stream_length(stream).await?);
+        let digests = std::iter::once(KeyDigest::compute(member_id, key));
+        Ok(!self.look_up_keys(digests, length).await?.matches.is_empty())
     }
 
     /// Returns once one node says that the keyed stream is longer than `length`, or after `wait`.

@@ -206,3 +206,33 @@ async fn a_key_with_an_unknown_outcome_is_safe_to_repeat() {
     assert!(!writer.append(&build_keyed_envelope("b"), b"1").await.unwrap().is_repeat);
     assert_eq!(mock.lock_ledger().get_size(), 2);
 }
+
+#[tokio::test]
+async fn a_committed_key_is_repeated_after_its_recipient_is_revoked() {
+    let mock = MockCluster::start().await;
+    let build_envelope =
+        |key| Envelope { recipients: vec![MemberId(1)], ..build_keyed_envelope(key) };
+    let client = mock.build_client();
+    let writer = client.open_keyed_writer().await.unwrap();
+    let original = writer.append(&build_envelope("a"), b"1").await.unwrap();
+    let mut configuration = mock.genesis.clone();
+    configuration.members.pop();
+    mock.lock_ledger().change_configuration(configuration);
+    client.refresh_epochs().await.unwrap();
+    let size = mock.lock_ledger().get_size();
+
+    let repeat = writer.append(&build_envelope("a"), b"1").await.unwrap();
+    assert_eq!((repeat.is_repeat, repeat.entry.position), (true, original.entry.position));
+    client.check_envelope(&build_envelope("a")).await.unwrap();
+    assert!(matches!(
+        writer.append(&build_envelope("a"), b"2").await,
+        Err(AppendError::Rejected(Rejection::KeyConflict { position: Position(0) }))
+    ));
+    assert!(matches!(
+        writer.append(&build_envelope("b"), b"1").await,
+        Err(AppendError::Rejected(Rejection::InvalidEnvelope(EnvelopeError::UnknownRecipient(
+            MemberId(1)
+        ))))
+    ));
+    assert_eq!(mock.lock_ledger().get_size(), size);
+}
