@@ -7,6 +7,9 @@ Each design record has the problem, every option that was tried with its numbers
 
 - [Protocol](protocol.md)
 - [The model check](model-check.md)
+- [A quorum's votes after one pair of writes](echo-round.md)
+- [The waits around a commit](commit-waits.md)
+- [Judging the leader](judging-the-leader.md)
 - [One synchronous write per vote](one-write.md)
 - [Splitting the replica](replica-components.md)
 - [Rejoining with a current, old or empty disk](rejoin.md)
@@ -36,6 +39,7 @@ Each design record has the problem, every option that was tried with its numbers
 - [Thousands of small writers](group-interval.md)
 - [Three connections to each peer](peer-channels.md)
 - [Flow control in the client and the ingress](flow-control.md)
+- [Leaving a node that is slow or withholds batches](hedging.md)
 - [One budget for clients](client-budget.md)
 - [Draining the backlog of an outage](outage-recovery.md)
 - [What the fixes cost together](cost-of-fixes.md)
@@ -62,6 +66,8 @@ Each design record has the problem, every option that was tried with its numbers
 - [The disk reserve](disk-reserve.md)
 - [Joining from a snapshot](joining.md)
 - [Costs that grew with the ledger's age](ledger-age.md)
+- [Stream state that no snapshot copies](stream-state.md)
+- [Operations that read the whole history](history-operations.md)
 - [One representation of a lost range](lost-ranges.md)
 - [A wipe that checks](wipe.md)
 - [Disaster recovery](disaster-recovery.md)
