@@ -149,7 +149,7 @@ async fn one_entry_on_an_idle_ledger_exposes_the_leader() {
 async fn check_reports_p2_for_an_enclave_only_ledger() {
     let (cluster, mut pinned) = start_pinned_cluster(CommitRule::EnclaveOnly, 8).await;
     let load = RecordedLoad::start(&cluster, LoadShape { timeout_s: 3, ..LoadShape::LIGHT }).await;
-    pinned.set_fault(&cluster, pinned.leader_id, "equivocate").await;
+    pinned.set_fault(&cluster, pinned.leader_id, "pair-batches,equivocate").await;
     let (_, check) = load.finish(&cluster).await;
     let report = check.expect_exit_code(1).stdout;
     assert!(report.contains("P2"), "{report}");
