@@ -1,4 +1,4 @@
-"""Calls a node with grpcio at its default settings, as docs/integrate/integration.md describes."""
+"""Calls a node with grpcio at its default settings, as docs/integrate/grpc.md describes."""
 
 import hashlib
 import itertools

@@ -16,7 +16,7 @@ use super::configuration::ProposalOptions;
 /// Restart a ledger that has lost too many nodes, with their disks, to commit anything
 #[derive(clap::Args)]
 #[command(after_help = "\
-Read docs/operate/reconfiguration.md first: the lost nodes must never run again.
+Read docs/operate/disaster-recovery.md first: the lost nodes must never run again.
 
 Example: nodes 4, 5 and 6 are destroyed, and all other nodes are stopped.
   nuvale recovery export --cluster-dir ledger --node 0 --output 0.report      # each survivor
