@@ -1,6 +1,6 @@
 //! Asks as few nodes as possible for an answer that several of them must confirm.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -82,12 +82,14 @@ impl Client {
         // A node that has failed is retried, and no longer counted on.
         let (mut awaited_nodes, mut agreeing_nodes) = (BTreeSet::new(), Vec::new());
         // The timeouts of unreachable nodes can end the wait just before those of nodes that state a cause.
-        let mut stated_error = Error::NoAgreement;
+        let mut stated_errors = BTreeMap::new();
         let mut timeout = Box::pin(tokio::time::sleep(CONFIRMATION_TIMEOUT));
         let transfer_deadline = read_time() + get_max_transfer_duration(self.0.options.timeout);
         while let missing_count @ 1.. = required_count - agreeing_nodes.len() {
             if requests.len() + candidates.len() < missing_count {
-                return Err(select_error(stated_error, last_error));
+                return Err(stated_errors
+                    .into_values()
+                    .fold(last_error, |error, stated| select_error(stated, error)));
             }
             for node_id in
                 candidates.by_ref().take(missing_count.saturating_sub(awaited_nodes.len()))
@@ -99,6 +101,7 @@ impl Client {
                 biased;
                 Some((node_id, result)) = requests.next() => {
                     awaited_nodes.remove(&node_id);
+                    stated_errors.remove(&node_id);
                     match result.map(|answer| record_answer(node_id, answer)) {
                         Ok(node_ids) => agreeing_nodes = std::cmp::max_by_key(agreeing_nodes, node_ids, Vec::len),
                         Err(error @ Error::Fork(_)) => return Err(error),
@@ -107,7 +110,7 @@ impl Client {
                 }
                 Some((node_id, error)) = failed_nodes.recv() => {
                     if matches!(error, NodeError::Unavailable(_)) {
-                        stated_error = self.build_timeout_error(node_id, error);
+                        stated_errors.insert(node_id, self.build_timeout_error(node_id, error));
                     }
                     awaited_nodes.remove(&node_id);
                     continue;

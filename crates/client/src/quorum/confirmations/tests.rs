@@ -1,4 +1,4 @@
-//! Every duration here is of Tokio's paused clock.
+//! Every measured duration here is of Tokio's paused clock.
 
 use nuvale_flow::Failure;
 use nuvale_types::MemberId;
@@ -10,8 +10,16 @@ use super::*;
 use crate::{ClientOptions, Cluster};
 
 fn build_client() -> Client {
+    build_client_with_timeout(ClientOptions::default().timeout)
+}
+
+fn build_client_with_timeout(timeout: Duration) -> Client {
     let cluster = Cluster::new(build_configuration(7, 1)).unwrap();
-    Client::new(cluster, derive_member_key(MemberId(0)), ClientOptions::default())
+    Client::new(
+        cluster,
+        derive_member_key(MemberId(0)),
+        ClientOptions { timeout, ..Default::default() },
+    )
 }
 
 /// Has two nodes confirm an answer of node 0. Returns the nodes that were asked, and the duration.
@@ -51,6 +59,34 @@ async fn a_node_that_another_client_has_found_faulty_is_not_asked() {
     let client = build_client();
     client.cluster().health().record_failure(NodeId(1), Failure::Invalid, read_time());
     assert_eq!(confirm_answer(&client, &[], &[1]).await, (vec![2, 3], Duration::ZERO));
+}
+
+/// Node 6, which is asked last, fails its first `refusal_count` attempts with `Unavailable`. The others
+/// are unreachable.
+async fn find_timeout_cause(refusal_count: usize) -> Arc<NodeError> {
+    let attempt_count = &Mutex::new(0);
+    let attempt = |node: Node| async move {
+        if node.id != NodeId(6) {
+            return Err(NodeError::Connection("refused".into()));
+        }
+        *attempt_count.lock() += 1;
+        let has_answer = *attempt_count.lock() > refusal_count;
+        has_answer.then_some(()).ok_or(NodeError::Unavailable("the range is open".into()))
+    };
+    let client = build_client_with_timeout(Duration::from_secs(3));
+    match client.collect_confirmations(Some(NodeId(0)), 2, attempt, |id, ()| vec![id]).await {
+        Err(Error::Timeout { cause, .. }) => cause,
+        result => panic!("expected a timeout, got {result:?}"),
+    }
+}
+
+/// A request's timeout follows the real clock.
+#[tokio::test]
+async fn a_timeout_names_a_stated_cause_unless_that_node_has_answered_since() {
+    let cause = find_timeout_cause(usize::MAX).await;
+    assert!(matches!(*cause, NodeError::Unavailable(_)), "{cause}");
+    let cause = find_timeout_cause(1).await;
+    assert!(matches!(*cause, NodeError::Connection(_)), "{cause}");
 }
 
 #[tokio::test(start_paused = true)]
