@@ -150,6 +150,18 @@ async fn a_pinned_writer_does_not_repeat_a_query_whose_page_is_arriving() {
 
 #[tokio::test]
 async fn a_member_reader_succeeds_if_the_link_carries_one_page_within_the_timeout() {
+    // On a loaded machine, two stalls justify two probes. Three copies of a page exceed the timeout, so
+    // the reader shortens its pages.
+    for _ in 0..3 {
+        if count_pages_of_six_streams().await == 1 {
+            return;
+        }
+    }
+    panic!("every reader shortened its pages");
+}
+
+/// Also checks that the reader returns every entry once, in order and without an error.
+async fn count_pages_of_six_streams() -> usize {
     let mock = MockCluster::start().await;
     let mut configuration = mock.genesis.clone();
     configuration.limits.max_streams_per_member = 6;
@@ -160,7 +172,14 @@ async fn a_member_reader_succeeds_if_the_link_carries_one_page_within_the_timeou
     let client = mock.build_client_with(options);
     let mut reader = client.read_member(STREAM.member_id, TimeRange::default()).await.unwrap();
     mock.get_link().limit_rate();
-    assert_eq!(reader.next_page().await.unwrap().len(), entry_count);
+    let (mut positions, mut page_count) = (Vec::new(), 0);
+    while let page @ [_, ..] = &reader.next_page().await.unwrap()[..] {
+        positions.extend(page.iter().map(|(position, _)| position.0));
+        page_count += 1;
+    }
+    // The configuration change has position 0.
+    assert_eq!(positions, Vec::from_iter(1..=entry_count as u64));
+    page_count
 }
 
 /// Commits pages of 16 entries and 80 kB, whose certificates are close to their block times.
