@@ -90,6 +90,22 @@ fn the_leader_owes_an_offered_batch_only_once_a_quorum_holds_it() {
 }
 
 #[test]
+fn the_leader_gets_three_round_trips_of_at_most_100_ms_for_an_offered_batch() {
+    for (round_trip_ms, expected_ms) in [(1, 3), (60, 180), (200, 300), (400, 400)] {
+        let (mut availability, mut environment) = start_node();
+        let batch = build_batch(PEER, 0, &sign_stream::<1>(0, 1));
+        availability.handle_batch(PEER, &batch, &mut environment);
+        scan_after(TIMEOUT, &mut availability, &build_chain(&[]), &mut environment);
+        let expected = environment.now() + Duration::from_millis(expected_ms);
+        environment.advance_time(Duration::from_millis(round_trip_ms));
+        for voter_id in (2..6).map(NodeId) {
+            availability.record_holder(voter_id, &[batch.digest()], environment.now());
+        }
+        assert_eq!(availability.find_oldest_confirmed_time(), Some(expected));
+    }
+}
+
+#[test]
 fn a_sample_is_offered_with_its_predecessors_and_follows_no_gap() {
     let (mut availability, mut environment) = start_node();
     let (chain, [first, second, _withheld, fourth]) = (build_chain(&[]), sign_stream(0, 1));

@@ -85,6 +85,8 @@ fn a_slow_or_silent_node_loses_its_role_within_a_second_and_the_others_keep_thei
         assert_eq!(leader.list_ingress_ids(), [29, 28, 23, 26, 25, 24]);
         assert_eq!(leader.tracker.roles.relay_ids.len(), 22);
         assert!(!leader.tracker.roles.relay_ids.contains(&NodeId(27)));
+        leader.run_for(24 * PERIOD, get_usual_latency_us);
+        assert!(leader.tracker.roles.relay_ids.contains(&NodeId(27)));
     }
 }
 

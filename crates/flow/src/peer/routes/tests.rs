@@ -43,7 +43,13 @@ fn every_connected_node_receives_a_batch_once_and_the_leader_directly() {
 }
 
 #[test]
-fn a_node_of_a_small_cluster_forwards_nothing() {
+fn a_node_of_a_small_cluster_sends_to_every_peer_and_forwards_nothing() {
+    for node_count in [4, 7] {
+        let mut routes = build_routes(node_count, ORIGIN);
+        let sent = routes.route_batch(Digest::ZERO, SMALL_BATCH_BYTES, |node_id| node_id.0 != 1);
+        assert!(sent.iter().all(|route| route.forward_to.is_empty()));
+        assert!(sent.iter().map(|route| route.node_id.0).eq(1..node_count));
+    }
     assert_eq!(build_routes(7, ORIGIN).get_max_forward_count(), 0);
 }
 
