@@ -71,7 +71,7 @@ fn justifications_alone_commit_all_but_one_block_per_round() {
 
 #[test]
 fn a_certificate_selects_one_branch_of_a_fork() {
-    // In a later version, the justification of each branch's second block would commit its first.
+    // In format version 2, the justification of each branch's second block would commit its first.
     let mut chain = ChainBuilder::new(build_committee_with_version(7, 1, FormatVersion::V1));
     let genesis = chain.state.clone();
     let mut records = log_commits(&commit_blocks(&mut chain, 1, "shared"));
@@ -82,6 +82,24 @@ fn a_certificate_selects_one_branch_of_a_fork() {
     let recovered = replay_from(genesis, &records).unwrap();
     assert_eq!(recovered.state.encode(), chain.state.encode());
     assert_eq!((recovered.recent_blocks.len(), recovered.uncommitted_blocks.len()), (5, 0));
+}
+
+#[test]
+fn a_certificate_or_justification_selects_one_branch_of_a_fork_with_an_echo_round() {
+    let mut chain = start_chain();
+    let shared = log_commits(&commit_blocks(&mut chain, 1, "shared"));
+    let discarded = log_block(&commit_blocks(&mut chain.clone(), 1, "discarded")[0]);
+    let kept = commit_blocks(&mut chain, 1, "kept").remove(0);
+    let child = commit_blocks(&mut chain.clone(), 1, "child").remove(0);
+    for fork in [[discarded.clone(), log_block(&kept)], [log_block(&kept), discarded]] {
+        for (last_record, uncommitted_count) in
+            [(log_certificate(&kept), 0), (log_block(&child), 1)]
+        {
+            let recovered = replay_log(&[&shared[..], &fork, &[last_record]].concat()).unwrap();
+            assert_eq!(recovered.state.tip(), chain.state.tip());
+            assert_eq!(recovered.uncommitted_blocks.len(), uncommitted_count);
+        }
+    }
 }
 
 #[test]

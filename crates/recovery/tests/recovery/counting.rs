@@ -178,6 +178,22 @@ fn a_machine_image_is_outdated_without_a_voted_block_unless_it_has_a_later_view(
     assert_eq!(list_outdated_ids(&reports, &receipts), [3]);
 }
 
+/// Nodes 0 to 4 have signed the receipt, which commits its own block.
+#[test]
+fn a_machine_image_is_outdated_without_a_voted_block_with_an_echo_round() {
+    let (committee, prefix) = (build_committee(7, 1), build_branch(&["first", "prepared"]));
+    let voted = prefix.add_pipelined_entry("voted");
+    let certificate = build_certificate(&committee, *voted.find_tip_header().unwrap(), 5);
+    let receipts =
+        [Named { name: "receipt".into(), value: certificate.verify(&committee).unwrap() }];
+    let later_view = voted.enter_view(View(2)).add_entries(&["later"]);
+    for (image_id, expected_ids) in [(3, vec![3]), (5, vec![])] {
+        let logs = [(0, &voted), (2, &later_view), (image_id, &prefix)];
+        let reports = logs.map(|(id, log)| export_intact_log(id, log));
+        assert_eq!(list_outdated_ids(&reports, &receipts), expected_ids);
+    }
+}
+
 /// Nodes 0 to 4 sign each justification. No report has a certificate.
 #[test]
 fn a_valid_justification_shows_a_machine_image_and_a_forged_one_does_not() {

@@ -125,12 +125,23 @@ async fn recover_with_unproved_epoch(removal: &mut PendingRemoval) {
     cluster.start_and_wait().await;
 }
 
-/// The change commits, and the lost nodes commit blocks in its epoch, which no survivor sees. The operators
-/// have saved its proof.
+/// The change commits in the block that the backups hold. Four nodes vote for it only without an echo round.
 #[tokio::test]
 async fn a_backup_with_blocks_of_an_unproved_epoch_is_a_signed_loss_and_starts_no_node() {
-    // The change must commit in the block that the backups hold. Four nodes vote for it only without an echo round.
-    let mut removal = prepare_pending_removal_in(FormatVersion::V1).await;
+    check_backup_of_unproved_epoch(FormatVersion::V1, "(lost_tail)").await;
+}
+
+/// The next view proposes the change again. The survivors are restored with their counters, so their plan
+/// completes the discarded block.
+#[tokio::test]
+async fn a_backup_with_another_block_for_the_pending_change_is_a_fork_and_starts_no_node() {
+    check_backup_of_unproved_epoch(FormatVersion::V2, "(fork)").await;
+}
+
+/// The change commits, and the lost nodes commit blocks in its epoch, which no survivor sees. The operators
+/// have saved its proof.
+async fn check_backup_of_unproved_epoch(format_version: FormatVersion, expected_finding: &str) {
+    let mut removal = prepare_pending_removal_in(format_version).await;
     let cluster = &mut removal.cluster;
     let survivor_ids = cluster.list_nodes().into_iter().filter(|id| !removal.lost_ids.contains(id));
     let parts = [StatePart::Data, StatePart::Counter];
@@ -146,7 +157,7 @@ async fn a_backup_with_blocks_of_an_unproved_epoch_is_a_signed_loss_and_starts_n
     cluster.stop_nodes(&[node_id]).await.unwrap();
 
     let audit = format!("audit --data-dir nodes/{node_id}/data --data-dir nodes/{lost_id}/data");
-    cluster.invoke_as_operator(&audit).expect_error(1, "(lost_tail)").await;
+    cluster.invoke_as_operator(&audit).expect_error(1, expected_finding).await;
     cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
     let [backup, data_directory] =
         [lost_id, node_id].map(|id| cluster.get_state_path(id, StatePart::Data));
