@@ -19,10 +19,32 @@ Each configuration change added its whole configuration to every later self-cont
 
 Skipping alone would leave one whole member list in each receipt, which is 39 to 90 kB. The digest is a Merkle root, so a receipt also proves its member's name with 9 hashes.
 
+## Two wrong answers of the first rule
+
+The first rule shipped without a model. Its change named a digest of the certifiers, and nodes accepted either of two first epochs, because a plan that completes a pending change gives an epoch two
+proofs, and nodes that know different ones must agree on the next change. Its argument, that a quorum of operators "can already end that epoch as it likes", was wrong for a verifier that knows the end.
+
+1. Retired operator keys forged a recovery of a skipped epoch. A verifier with later epochs inserted it, and then accepted its certificate.
+2. A proposer stated the lower first epoch after a recovery, and verifiers skipped the unproved tail.
+
+| Option | Result |
+|---|---|
+| A Merkle root of all earlier epochs in each change | A receipt of epoch 100 cannot prove its inclusion in the root of epoch 4,000, so an offline verifier with the later epoch gains nothing |
+| Keep only epochs that the next known one names by a digest | The strongest rule. A client would forget its newest epoch at each skip, which every caller of `get_committee` would have to expect |
+| Only refuse a recovery below a known epoch | A forged one that arrives first stays, and true proofs follow it (`OmitFirstGenesisDigest`, `OmitLastGenesisDigest`, `SkipAfterCompletion`) |
+| **A span is a function of the records, and a change names its first and last genesis block** | Chosen. It adds 32 bytes, and deletes the certifier digest and the second value |
+
+A completed change has an ordinary record, so the records cannot show it. With an unproved tail it is visible only because the recovery that follows skips nothing (`SkipBeforeRecovery`), and because
+operators sign nothing else (`SignAfterUnprovedCompletion`). Nodes cannot enforce that, since some may know an ordinary proof.
+
+`crates/model/src/epoch_spans.rs` covers all histories of four changes. For those of three, its test builds the real proofs and compares every verdict with `EpochChain::extend`.
+
+A reviewer who did not write the rule found it sound, and found the first of three limits. Retired operators can sign a true recovery again without its mark, and a verifier that gets that proof first
+keeps it, as in format version 1. A change cannot name the header, because a completed change may also have an ordinary proof. Retired operator and enclave keys together can forge the members of a skipped epoch, and the enclave keys alone could already forge its receipts. A client from which a node has withheld
+a completion without an unproved tail cannot add it later, so its audit fails until it deletes its epoch file.
+
 ## Details that went wrong first
 
-- A recovery should end the span, so that no verifier skips a signed loss. But a plan that completes a pending change gives an epoch two proofs, and nodes that know different ones
-  would disagree on the next change. Nodes therefore accept either of two first epochs, both derived from the records alone, and the proposer picks the later one after a recovery.
 - A recovery block's batch digest covers the whole record, so its proof cannot omit members.
 - A list that omits members has no binary encoding that decodes. Otherwise a peer could give a joining node a valid epoch without members.
   The epoch file therefore keeps whole configurations, one per change of nodes, operators or limits.

@@ -18,10 +18,12 @@ from .encoding import (
     define_structure,
     encode_configuration,
     encode_member,
-    hash_message,
 )
 from .merkle import verify_inclusion
 
+CERTIFIER_SPAN = define_structure(
+    first_epoch=U64, first_genesis_digest=DIGEST, last_genesis_digest=DIGEST
+)
 MEMBER_SUMMARY = define_structure(
     size=U64,
     root=DIGEST,
@@ -67,9 +69,8 @@ def encode_signed_configuration(configuration: Json) -> bytes:
     return encode_configuration(configuration, encode_member_root)
 
 
-def hash_certifiers(configuration: Json) -> str:
-    fields = (encode(configuration[name]) for name, encode in CERTIFIER_FIELDS.items())
-    return hash_message("certifiers", *fields)
+def encode_certifiers(configuration: Json) -> bytes:
+    return b"".join(encode(configuration[name]) for name, encode in CERTIFIER_FIELDS.items())
 
 
 def define_change(encode_members: Encoder) -> Encoder:
@@ -81,7 +82,7 @@ def define_change(encode_members: Encoder) -> Encoder:
             "configuration": lambda value: encode_configuration(value, encode_members),
         }
         if change["configuration"]["format_version"] > 1:
-            fields["certifiers"] = define_option(define_structure(first_epoch=U64, digest=DIGEST))
+            fields["certifiers"] = define_option(CERTIFIER_SPAN)
             change = {"certifiers": None} | change
         return define_structure(**fields)(change)
 

@@ -9,28 +9,82 @@ from nacl.bindings import crypto_core_ed25519_is_valid_point
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
-from .configuration import encode_signed_configuration, list_members
+from .configuration import encode_certifiers, encode_signed_configuration, list_members
 from .encoding import (
+    CHECKPOINT,
     DIGEST,
     SIGNATURE,
+    U64,
     InvalidError,
     Json,
     hash_message,
     require,
 )
+from .merkle import EMPTY_CHECKPOINT
 
 CLIENT_LISTS = ("operators", "auditors", "members")
 NODE_LISTS = ("nodes", "standby_nodes")
 ADDRESS = re.compile(r"[A-Za-z0-9.\-_:\[\]]+:([0-9]{1,5})")
 
 
+def hash_configuration(configuration: Json) -> str:
+    return hash_message("configuration", encode_signed_configuration(configuration))
+
+
+def is_recovery(proof: Json) -> bool:
+    return bool(proof["certificate"]["header"]["view"] == 0)
+
+
+def start_span(ledger_id: str, number: int, configuration: Json, checkpoint: Json) -> Json:
+    fields = DIGEST(ledger_id), U64(number), DIGEST(hash_configuration(configuration))
+    digest = hash_message("genesis", *fields, CHECKPOINT(checkpoint))
+    return {"first_epoch": number, "first_genesis_digest": digest, "last_genesis_digest": digest}
+
+
 @dataclass(frozen=True)
 class Epoch:
     configuration: Json
     genesis_checkpoint: Json
+    # What the change that ends the epoch states as `certifiers`, from version 2 on.
+    span: Json
+    # None for the genesis.
+    starting_proof: Json = None
+
+    @classmethod
+    def from_genesis(cls, configuration: Json) -> "Epoch":
+        ledger_id = hash_configuration(configuration)
+        span = start_span(ledger_id, 0, configuration, EMPTY_CHECKPOINT)
+        return cls(configuration, EMPTY_CHECKPOINT, span)
+
+    def derive_next_epoch(self, proof: Json, configuration: Json, checkpoint: Json) -> "Epoch":
+        change = proof["record"]["change"]
+        span = start_span(change["ledger_id"], change["epoch"], configuration, checkpoint)
+        has_same_certifiers = encode_certifiers(configuration) == encode_certifiers(
+            self.configuration
+        )
+        if change.get("certifiers") and proof["record"]["signatures"] and has_same_certifiers:
+            span = self.span | {"last_genesis_digest": span["last_genesis_digest"]}
+        return Epoch(configuration, checkpoint, span, proof)
+
+    def get_number(self) -> int:
+        return int(self.starting_proof["record"]["change"]["epoch"]) if self.starting_proof else 0
+
+    def may_precede(self, proof: Json) -> bool:
+        """Whether `proof` may start the next known epoch."""
+        change = proof["record"]["change"]
+        stated = change.get("certifiers")
+        expected = self.span if self.configuration["format_version"] > 1 else None
+        if change["epoch"] == self.get_number() + 1:
+            has_digest = change["previous_configuration_digest"] == self.compute_digest()
+            return bool(has_digest and stated == expected)
+        is_inside_span = self.span["first_epoch"] < self.get_number()
+        if is_recovery(proof) or (is_inside_span and is_recovery(self.starting_proof)):
+            return False
+        names = "first_epoch", "first_genesis_digest"
+        return bool(stated and expected and all(stated[name] == expected[name] for name in names))
 
     def compute_digest(self) -> str:
-        return hash_message("configuration", encode_signed_configuration(self.configuration))
+        return hash_configuration(self.configuration)
 
     def get_quorum(self) -> int:
         return (len(self.configuration["nodes"]) + int(self.configuration["max_faulty"]) + 2) // 2

@@ -11,7 +11,6 @@ from .configuration import (
     EPOCH_PROOF,
     SIGNED_CHANGE,
     STORED_RECORD,
-    hash_certifiers,
     hash_configuration_record,
 )
 from .encoding import (
@@ -36,8 +35,8 @@ from .encoding import (
     tag_message,
 )
 from .envelopes import check_statement_entries, encode_stored_bytes
-from .epoch import Epoch, validate_configuration, verify_signatures
-from .merkle import EMPTY_CHECKPOINT, hash_entry, verify_inclusion
+from .epoch import Epoch, is_recovery, validate_configuration, verify_signatures
+from .merkle import hash_entry, verify_inclusion
 
 MAX_PREPARED_DISTANCE = 64
 MAX_EVIDENCE_HEADERS = 1024
@@ -67,7 +66,7 @@ class Verifier:
         validate_configuration(configuration)
         require(isinstance(configuration["members"], list), "the genesis omits its members")
         # A skipped epoch has the certifiers of the last one before it.
-        self.epochs = {0: Epoch(configuration, EMPTY_CHECKPOINT)}
+        self.epochs = {0: Epoch.from_genesis(configuration)}
         self.ledger_id = self.epochs[0].compute_digest()
         # By the epoch that their proof starts.
         self._end_headers: dict[int, Json] = {}
@@ -226,14 +225,7 @@ class Verifier:
         epoch = self.epochs[known_number]
         configuration = complete_configuration(change["configuration"])
         is_linked = (change["ledger_id"], change["epoch"]) == (self.ledger_id, number + 1)
-        if known_number == number:
-            is_linked &= change["previous_configuration_digest"] == epoch.compute_digest()
-        if epoch.configuration["format_version"] == 1:
-            is_linked &= known_number == number and change.get("certifiers") is None
-        else:
-            require(change.get("certifiers") is not None, "the change lacks certifiers")
-            is_linked &= change["certifiers"]["first_epoch"] <= known_number
-            is_linked &= change["certifiers"]["digest"] == hash_certifiers(epoch.configuration)
+        is_linked = is_linked and epoch.may_precede(proof)
         require(is_linked, f"the change does not follow epoch {known_number}")
         validate_configuration(configuration)
         for name in ("test_ledger", "commit_rule"):
@@ -241,7 +233,7 @@ class Verifier:
         version_step = configuration["format_version"] - epoch.configuration["format_version"]
         require(version_step >= 0, "the change lowers format_version")
         leaf_hash = hash_configuration_record(record)
-        if certificate["header"]["view"] == 0:
+        if is_recovery(proof):
             verify_recovery_header(certificate["header"], record)
         else:
             message = tag_message("configuration-change", SIGNED_CHANGE(change))
@@ -252,7 +244,8 @@ class Verifier:
         size = checkpoint["size"]
         require(size > epoch.genesis_checkpoint["size"], f"epoch {number} has no leaf")
         verify_inclusion(leaf_hash, size - 1, proof["inclusion_proof"], checkpoint)
-        next_epoch, next_number = Epoch(configuration, checkpoint), self._find_next_epoch(number)
+        next_epoch = epoch.derive_next_epoch(proof, configuration, checkpoint)
+        next_number = self._find_next_epoch(number)
         if next_number == number + 1:
             known = self.epochs[number + 1]
             ends = [
@@ -261,8 +254,9 @@ class Verifier:
             require(ends[0] == ends[1], f"epoch {number} has two different ends")
             return
         if next_number is not None:
-            is_skipped = hash_certifiers(configuration) == hash_certifiers(epoch.configuration)
-            is_skipped &= size < self.epochs[next_number].genesis_checkpoint["size"]
+            later = self.epochs[next_number]
+            is_skipped = not is_recovery(proof) and next_epoch.may_precede(later.starting_proof)
+            is_skipped &= size < later.genesis_checkpoint["size"]
             require(is_skipped, f"epoch {number + 1} conflicts with epoch {next_number}")
         self.epochs[number + 1], self._end_headers[number + 1] = next_epoch, certificate["header"]
 

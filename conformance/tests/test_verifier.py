@@ -1,5 +1,6 @@
 """The verifier accepts what the ledger produces, and no altered copy of it."""
 
+import contextlib
 import copy
 import json
 import os
@@ -220,6 +221,19 @@ def test_an_unproved_tail_refuses_what_the_ledger_refuses(case_index: int) -> No
             else:
                 with pytest.raises(InvalidError, match=r"unproved tail|its epoch"):
                     verify(document)
+
+
+def test_the_ledger_accepts_the_same_sequences_of_true_and_forged_epoch_proofs() -> None:
+    case = json.loads((REPOSITORY / "crates/types/tests/skipped_epochs.json").read_text())
+    accepted: list[tuple[list[int], Verifier]] = [([], Verifier(case["configuration"]))]
+    for sequence, verifier in accepted:
+        for index, proof in enumerate(case["epoch_proofs"]):
+            if len(sequence) < 3 and index not in sequence:
+                extended = copy.deepcopy(verifier)
+                with contextlib.suppress(InvalidError):
+                    extended.verify_epoch_proofs({"epoch_proofs": [proof]})
+                    accepted.append(([*sequence, index], extended))
+    assert [sequence for sequence, _ in accepted] == case["accepted_sequences"]
 
 
 def test_linking_headers_may_follow_their_evidence_from_the_highest_down() -> None:

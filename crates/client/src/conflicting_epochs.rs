@@ -40,7 +40,7 @@ impl Node {
                 proofs = self.rpc.get_epoch_proofs(request).await?.into_inner().proofs;
                 let is_usable = |proof: &Bytes| {
                     decode::<EpochProof>(proof)
-                        .is_ok_and(|it| it.record.change.get_first_certifying_epoch() <= epoch)
+                        .is_ok_and(|it| it.get_first_certifying_epoch() <= epoch)
                 };
                 if proofs.first().is_some_and(is_usable) {
                     proofs.truncate(if skips_epochs { 1 } else { usize::MAX });

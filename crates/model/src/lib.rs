@@ -19,10 +19,12 @@
 //! [`close_signatures`] has the model of the clocks that can close a future time (T1).
 //! [`history_close_state`] has the model of the close state in a copied history (J4).
 //! [`format_activation`] has the model of the nodes that must support a format version (C11).
+//! [`epoch_spans`] has the model of the epochs that a verifier skips (C12).
 //! [`log_split`] has the model of a split at a signed loss (J7).
 
 pub mod close_signatures;
 pub mod cutoff_proofs;
+pub mod epoch_spans;
 pub mod format_activation;
 pub mod history_close_state;
 mod leader_change;

@@ -23,6 +23,7 @@ pub struct Committee {
     quorums: Quorums,
     /// Depends only on the configuration records, so that all nodes agree on it.
     certifier_span: CertifierSpan,
+    /// Differs between nodes if a recovery has completed a change that also has an ordinary proof.
     follows_recovery: bool,
     /// Built at the first lookup, which most ended epochs never get.
     clients: OnceLock<ClientIndex>,
@@ -63,14 +64,21 @@ impl Committee {
         Ok(Self::new(ledger_id, Epoch(0), configuration, Checkpoint::empty(), None))
     }
 
-    /// Of the epoch that the valid `record` starts at `checkpoint`.
-    pub(crate) fn from_record(record: Arc<ConfigurationRecord>, checkpoint: Checkpoint) -> Self {
-        let (ledger_id, epoch, span) =
-            (record.change.ledger_id, record.change.epoch, record.change.certifiers);
+    /// Of the epoch that the valid `record` starts at `checkpoint`. `previous` has the certifiers that it ends.
+    pub(crate) fn from_record(
+        previous: &Self,
+        record: Arc<ConfigurationRecord>,
+        checkpoint: Checkpoint,
+    ) -> Self {
+        let change = &record.change;
+        let continues_span = !record.signatures.is_empty()
+            && change.configuration.has_same_certifiers(previous.configuration());
+        let (ledger_id, epoch) = (change.ledger_id, change.epoch);
+        let span = change.certifiers.filter(|_| continues_span);
         Self::new(ledger_id, epoch, SharedConfiguration::Record(record), checkpoint, span)
     }
 
-    /// `configuration` must be valid. `previous_span` is that of the change that starts the epoch.
+    /// `configuration` must be valid. The epoch continues `previous_span`, or else starts a span.
     fn new(
         ledger_id: LedgerId,
         epoch: Epoch,
@@ -78,8 +86,6 @@ impl Committee {
         checkpoint: Checkpoint,
         previous_span: Option<CertifierSpan>,
     ) -> Self {
-        let own_span =
-            CertifierSpan { first_epoch: epoch, digest: configuration.compute_certifier_digest() };
         let configuration_digest = configuration.compute_digest();
         // C3: blocks and certificates of the previous epoch differ between nodes. These values do not.
         let digest = Domain::Genesis.hash(&(ledger_id, epoch, configuration_digest, checkpoint));
@@ -89,9 +95,12 @@ impl Committee {
             configuration_digest,
             genesis_block: BlockRef { height: Height(0), digest, checkpoint },
             quorums: configuration.get_quorums(),
-            certifier_span: previous_span
-                .filter(|span| span.digest == own_span.digest)
-                .unwrap_or(own_span),
+            certifier_span: CertifierSpan {
+                first_epoch: previous_span.map_or(epoch, |span| span.first_epoch),
+                first_genesis_digest: previous_span
+                    .map_or(digest, |span| span.first_genesis_digest),
+                last_genesis_digest: digest,
+            },
             follows_recovery: false,
             clients: OnceLock::new(),
             configuration,
@@ -108,18 +117,15 @@ impl Committee {
         Self { follows_recovery: true, ..self }
     }
 
-    /// C12: the spans that a change of this epoch may state, the preferred one first. A span that starts after
-    /// a recovery keeps verifiers from skipping its proof. Nodes may know either that proof or an ordinary one.
-    pub(crate) fn list_certifier_spans(&self) -> [CertifierSpan; 2] {
-        let shortest = CertifierSpan { first_epoch: self.epoch, ..self.certifier_span };
-        match self.follows_recovery {
-            true => [shortest, self.certifier_span],
-            false => [self.certifier_span, shortest],
-        }
+    /// C12: what the change that ends this epoch states.
+    pub(crate) fn get_certifier_span(&self) -> Option<CertifierSpan> {
+        self.format_version().has_member_tree().then_some(self.certifier_span)
     }
 
-    pub(crate) fn get_certifier_digest(&self) -> Digest {
-        self.certifier_span.digest
+    /// C12: whether a recovery has started this epoch within a span, by completing a change of members.
+    /// Only the proof of the epoch's end then confirms its genesis block.
+    pub fn follows_completed_change(&self) -> bool {
+        self.follows_recovery && self.certifier_span.first_epoch < self.epoch
     }
 
     fn get_clients(&self) -> &ClientIndex {

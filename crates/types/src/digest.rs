@@ -32,7 +32,6 @@ impl Digest {
 pub enum Domain {
     Batch,
     BatchList,
-    Certifiers,
     Challenge,
     Configuration,
     ConfigurationChange,
@@ -58,7 +57,6 @@ impl Domain {
         match self {
             Self::Batch => b"nuvale/1/batch\0",
             Self::BatchList => b"nuvale/1/batch-list\0",
-            Self::Certifiers => b"nuvale/1/certifiers\0",
             Self::Challenge => b"nuvale/1/challenge\0",
             Self::Configuration => b"nuvale/1/configuration\0",
             Self::ConfigurationChange => b"nuvale/1/configuration-change\0",

@@ -15,15 +15,18 @@ use crate::{
     LedgerId, MemberId, OperatorId, RecoveryPlan, Signature, SigningKey, VerifyError,
 };
 
-/// C12: consecutive epochs whose configurations differ only in members and auditors.
+/// C12: consecutive epochs whose configurations differ only in members and auditors. A record without
+/// signatures, which is that of a recovery, starts a new span too.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 #[serde(deny_unknown_fields)]
 pub struct CertifierSpan {
     pub first_epoch: Epoch,
-    /// [`Configuration::compute_certifier_digest`] of each of those epochs.
-    pub digest: Digest,
+    /// Of the genesis block of `first_epoch`.
+    pub first_genesis_digest: Digest,
+    /// Of the genesis block of the last epoch.
+    pub last_genesis_digest: Digest,
 }
 
 /// What operators sign.
@@ -88,14 +91,8 @@ impl ConfigurationChange {
             epoch: committee.epoch().next(),
             previous_configuration_digest: committee.configuration_digest(),
             configuration,
-            certifiers: (committee.format_version().has_member_tree())
-                .then(|| committee.list_certifier_spans()[0]),
+            certifiers: committee.get_certifier_span(),
         }
-    }
-
-    /// C12: the first epoch whose committee verifies the proof of this change.
-    pub fn get_first_certifying_epoch(&self) -> Epoch {
-        self.certifiers.map_or(Epoch(self.epoch.0.saturating_sub(1)), |span| span.first_epoch)
     }
 
     pub fn sign(&self, operator_id: OperatorId, key: &SigningKey) -> OperatorSignature {
@@ -111,18 +108,12 @@ impl ConfigurationChange {
         if !self.configuration.members.is_complete() {
             return Err(ConfigurationError::OmittedMembers.into());
         }
-        self.validate_for_proof(committee, false)?;
-        let is_span_valid = match self.certifiers {
-            Some(span) => committee.list_certifier_spans().contains(&span),
-            None => true,
-        };
-        (is_span_valid.then_some(()))
-            .ok_or(VerifyError::InvalidEpochChange("certifiers.first_epoch is wrong"))
+        self.validate_link(committee, false)?;
+        Ok(self.configuration.validate_proved_fields()?)
     }
 
-    /// The checks that need no omitted member. With `may_skip_epochs`, `committee` may be that of any epoch
-    /// in `certifiers`, for which the operators' signatures vouch.
-    fn validate_for_proof(
+    /// With `may_skip_epochs`, `committee` may be that of any epoch in `certifiers`.
+    fn validate_link(
         &self,
         committee: &Committee,
         may_skip_epochs: bool,
@@ -138,13 +129,16 @@ impl ConfigurationChange {
         if self.epoch != expected && !skips_epochs {
             return Err(VerifyError::WrongEpoch { actual: self.epoch, expected });
         }
-        let expected_digest = (committee.format_version().has_member_tree())
-            .then(|| committee.get_certifier_digest());
-        if self.certifiers.map(|span| span.digest) != expected_digest
-            || self.get_first_certifying_epoch() > committee.epoch()
-            || !skips_epochs
-                && self.previous_configuration_digest != committee.configuration_digest()
-        {
+        let span = committee.get_certifier_span();
+        let get_start = |span: CertifierSpan| (span.first_epoch, span.first_genesis_digest);
+        let is_linked = match skips_epochs {
+            true => self.certifiers.map(get_start) == span.map(get_start),
+            false => {
+                self.certifiers == span
+                    && self.previous_configuration_digest == committee.configuration_digest()
+            }
+        };
+        if !is_linked {
             return Err(VerifyError::InvalidEpochChange(
                 "it does not follow the current configuration",
             ));
@@ -158,7 +152,7 @@ impl ConfigurationChange {
         if new.format_version < old.format_version {
             return Err(VerifyError::InvalidEpochChange("format_version never decreases"));
         }
-        Ok(new.validate_proved_fields()?)
+        Ok(())
     }
 }
 
@@ -206,7 +200,7 @@ impl ConfigurationRecord {
             inclusion_proof,
             checkpoint,
         )?;
-        Ok(Committee::from_record(self.clone(), checkpoint))
+        Ok(Committee::from_record(committee, self.clone(), checkpoint))
     }
 }
 
@@ -220,11 +214,26 @@ pub struct EpochProof {
 }
 
 impl EpochProof {
+    /// C12: the first epoch whose committee verifies this proof. A recovery skips no epoch.
+    pub fn get_first_certifying_epoch(&self) -> Epoch {
+        let change = &self.record.change;
+        let span = change.certifiers.filter(|_| !self.certificate.header.is_recovery());
+        span.map_or(Epoch(change.epoch.0.saturating_sub(1)), |span| span.first_epoch)
+    }
+
+    /// C12: checks that a chain may have this proof directly after `committee`. Verifies no signature.
+    pub(crate) fn validate_link(&self, committee: &Committee) -> Result<(), VerifyError> {
+        let may_skip_epochs =
+            !self.certificate.header.is_recovery() && !committee.follows_completed_change();
+        self.record.change.validate_link(committee, may_skip_epochs)
+    }
+
     /// Verifies the proof against the epoch that it ends, or an earlier one with the same certifiers (C12).
     /// Returns the next committee.
     pub fn verify(&self, committee: &Committee) -> Result<Committee, VerifyError> {
         let ConfigurationRecord { change, signatures } = &*self.record;
-        change.validate_for_proof(committee, true)?;
+        self.validate_link(committee)?;
+        change.configuration.validate_proved_fields()?;
         let ended = committee.copy_for_epoch(Epoch(change.epoch.0 - 1));
         let certificate = Certificate::clone(&self.certificate).verify(&ended)?;
         let checkpoint = certificate.checkpoint();

@@ -107,12 +107,14 @@ impl EpochChain {
         if self.committees[index].epoch() < last_epoch {
             index = self.proofs.len().min(index + 1);
         }
-        let mut proofs = Vec::new();
-        while self.committees[index].epoch() > known_epoch {
-            let proof = &self.proofs[index - 1];
-            let first_epoch = proof.record.change.get_first_certifying_epoch();
-            index = self.committees[..index].partition_point(|it| it.epoch() < first_epoch);
-            proofs.push(proof.clone());
+        let (mut proofs, mut first_epoch) = (Vec::<Arc<EpochProof>>::new(), Epoch(u64::MAX));
+        for index in (self.find_index(known_epoch) + 1..=index).rev() {
+            if self.committees[index].epoch() <= first_epoch
+                || self.committees[index - 1..=index].iter().any(|it| it.follows_completed_change())
+            {
+                first_epoch = self.proofs[index - 1].get_first_certifying_epoch();
+                proofs.push(self.proofs[index - 1].clone());
+            }
         }
         proofs.reverse();
         proofs
@@ -147,6 +149,18 @@ impl EpochChain {
     pub fn find_unproved_tail(&self, epoch: Epoch) -> Option<u64> {
         let proof = self.find_recovery_proof(epoch).filter(|proof| proof.has_unproved_tail())?;
         Some(proof.certificate.header.get_certified_size())
+    }
+
+    /// C12: fails if operators must not sign a change of the newest epoch, with whose proof verifiers could skip an unproved tail.
+    pub fn check_change_is_signable(&self) -> Result<(), VerifyError> {
+        let has_unproved_tail = self.proofs.last().is_some_and(|proof| proof.has_unproved_tail());
+        match has_unproved_tail && self.current().follows_completed_change() {
+            true => Err(VerifyError::InvalidEpochChange(
+                "a plan with an unproved tail has completed the last change, so only a second \
+                 `recovery plan` may end this epoch",
+            )),
+            false => Ok(()),
+        }
     }
 
     /// Each epoch for which [`Self::find_unproved_tail`] has a position, with that position.
@@ -195,7 +209,7 @@ impl EpochChain {
             epoch.0.checked_sub(1).ok_or(VerifyError::InvalidEpochChange("it starts epoch 0"))?;
         let index = self.find_index(Epoch(previous_epoch));
         let previous = self.committees[index].clone();
-        if previous.epoch() < proof.record.change.get_first_certifying_epoch() {
+        if previous.epoch() < proof.get_first_certifying_epoch() {
             return Err(VerifyError::UnknownEpoch(Epoch(previous_epoch)));
         }
         let record = Arc::make_mut(&mut Arc::make_mut(&mut proof).record);
@@ -209,14 +223,20 @@ impl EpochChain {
                 }
                 let [old, new] = [known, &committee].map(|it| &it.configuration().members);
                 if !old.is_complete() && (new.is_complete() || !new.is_empty()) {
+                    // The certificate stays, so that retired operators cannot add an unproved tail.
+                    let record = proof.record.clone();
+                    let proof =
+                        Arc::new(EpochProof { record, ..EpochProof::clone(&self.proofs[index]) });
+                    let committee = proof.verify(&previous)?.into();
                     Arc::make_mut(&mut self.committees)[index + 1] = committee;
                     Arc::make_mut(&mut self.proofs)[index] = proof;
                 }
                 return Ok(());
             }
-            // The next proof states that the skipped epochs have the same certifiers.
+            // C12: a later epoch shows that the operators of this one may be retired.
             Some(next)
-                if committee.get_certifier_digest() != previous.get_certifier_digest()
+                if proof.certificate.header.is_recovery()
+                    || self.proofs[index].validate_link(&committee).is_err()
                     || start.checkpoint.size >= next.genesis_block().checkpoint.size =>
             {
                 return Err(conflict);

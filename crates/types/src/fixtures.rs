@@ -1,5 +1,8 @@
 //! Deterministic keys and signed values for the tests of every crate.
 
+mod epoch_history;
+
+pub use self::epoch_history::{EpochEnd, EpochHistory, build_ending_proof};
 use crate::{
     AuditorId, Certificate, ClientIdentity, CloseRecord, CommitRule, Committee, Configuration,
     ConfigurationChange, ConfigurationRecord, Digest, FormatVersion, Header, Limits, Member,

@@ -9,9 +9,9 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::encode;
 use crate::{
-    ClientIdentity, Configuration, ConfigurationError, Digest, Domain, FormatVersion, Member,
-    MemberId, MemberList,
+    ClientIdentity, Configuration, ConfigurationError, FormatVersion, Member, MemberId, MemberList,
 };
 
 impl Configuration {
@@ -33,9 +33,9 @@ impl Configuration {
         (settings, nodes, standby_nodes, operators)
     }
 
-    /// Covers all that the verification of a certificate or of an operator quorum depends on (C12).
-    pub fn compute_certifier_digest(&self) -> Digest {
-        Domain::Certifiers.hash(&self.get_certifier_fields())
+    /// Compares all that the verification of a certificate or of an operator quorum depends on (C12).
+    pub(crate) fn has_same_certifiers(&self, other: &Self) -> bool {
+        encode(&self.get_certifier_fields()) == encode(&other.get_certifier_fields())
     }
 }
 

@@ -163,19 +163,8 @@ impl EpochChain {
 
 /// Like [`EpochProof::verify`] for a proof that has passed it. It checks only that the proof follows `previous`.
 fn derive_committee(proof: &EpochProof, previous: &Committee) -> Result<Committee, VerifyError> {
-    let (change, header) = (&proof.record.change, proof.certificate.header);
-    if (change.ledger_id, change.previous_configuration_digest)
-        != (previous.ledger_id(), previous.configuration_digest())
-    {
-        return Err(VerifyError::InvalidEpochChange(
-            "it does not follow the current configuration",
-        ));
-    }
-    Ok(match header.is_recovery() {
-        true => Committee::from_record(proof.record.clone(), header.checkpoint).mark_recovery(),
-        false => Committee::from_record(
-            proof.record.clone(),
-            proof.certificate.get_claim(previous)?.1.checkpoint,
-        ),
-    })
+    proof.validate_link(previous)?;
+    let checkpoint = proof.certificate.get_claim(previous)?.1.checkpoint;
+    let committee = Committee::from_record(previous, proof.record.clone(), checkpoint);
+    Ok(if proof.certificate.header.is_recovery() { committee.mark_recovery() } else { committee })
 }

@@ -40,9 +40,12 @@ impl Action {
         }
     }
 
-    fn validate(&self, committee: &Committee) -> Result<(), VerifyError> {
+    fn validate(&self, epochs: &EpochChain) -> Result<(), VerifyError> {
+        let committee = epochs.current();
         match self {
-            Self::Change(change) => change.validate(committee),
+            Self::Change(change) => {
+                change.validate(committee).and(epochs.check_change_is_signable())
+            }
             // A plan that completes a change has that change's record, with its signatures.
             Self::Recovery(plan) if !plan.record.signatures.is_empty() => {
                 plan.record.verify(committee).and_then(|()| plan.validate(committee).map(drop))
@@ -105,7 +108,7 @@ impl Proposal {
         action: Action,
         blocks: Vec<Arc<FullBlock>>,
     ) -> anyhow::Result<Self> {
-        action.validate(epochs.current()).context("the change is refused")?;
+        action.validate(epochs).context("the change is refused")?;
         let identity_error = action.find_identity_error(epochs);
         // The carried blocks need the member keys and the end of each of their epochs.
         let first_epoch =
@@ -181,7 +184,7 @@ impl Proposal {
         }
         let committee = epochs.current();
         committee.configuration().validate()?;
-        file.action.validate(committee)?;
+        file.action.validate(&epochs)?;
         committee
             .verify_operator_signatures(&file.action.encode_signed_bytes(), &file.signatures)?;
         match &file.action {
