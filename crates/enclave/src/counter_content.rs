@@ -46,16 +46,18 @@ pub(crate) fn has_downgrade_guards(file: &[u8]) -> bool {
 }
 
 /// Whether no other page of `file` can have a newer counter than its slots.
-/// A long slot may never have been written, so it needs a record only if it has an unreadable page.
+/// A slot has a record in only one layout, so each other layout must be readable.
 pub(crate) fn has_record_in_each_slot(file: &[u8], unreadable_offsets: &[usize]) -> bool {
     let has_record =
-        |layout, index| !list_records_at(file, iter_copy_offsets(layout, index)).is_empty();
+        |layout: Layout, index| !list_records_at(file, iter_copy_offsets(layout, index)).is_empty();
     let is_readable = |range: Range<usize>| !unreadable_offsets.iter().any(|it| range.contains(it));
     has_downgrade_guards(file)
         && (0..SLOT_COUNT).all(|index| {
-            has_record(Layout::SHORT, index)
-                && (has_record(Layout::LONG, index)
-                    || is_readable(Layout::LONG.get_slot_range(index)))
+            let is_known = |layout: Layout| {
+                has_record(layout, index) || is_readable(layout.get_slot_range(index))
+            };
+            Layout::ALL.into_iter().any(|layout| has_record(layout, index))
+                && Layout::ALL.into_iter().all(is_known)
         })
 }
 

@@ -148,6 +148,31 @@ mod tests {
     }
 
     #[test]
+    fn no_counter_returns_from_the_other_layout_once_the_slots_and_the_mirror_are_erased() {
+        let owner = Owner { key: Digest::ZERO, ledger_id: Digest::ZERO };
+        for (signature_counts, layout) in
+            [([5, 5, 67, 67], Layout::LONG), ([67, 67, 5, 5], Layout::SHORT)]
+        {
+            for writes_per_start in [1, 4] {
+                let directory = tempfile::tempdir().unwrap();
+                let counters = Vec::from_iter(
+                    (1..).zip(signature_counts).map(|(view, it)| build_locked_counter(view, it)),
+                );
+                for chunk in counters.chunks(writes_per_start) {
+                    let mut file = CounterFile::open(directory.path()).unwrap();
+                    chunk.iter().for_each(|it| file.write_slot((it.clone(), owner)).unwrap());
+                }
+                let file = File::open(directory.path().join(FILE_NAME)).unwrap();
+                let mut bytes = read_pages(&file).unwrap();
+                bytes[layout.get_slot_range(0).start..layout.get_slot_range(1).end].fill(0);
+                bytes[layout.get_mirror_range()].fill(0);
+                let view = Content::decode(&bytes).map(|it| it.newest.counter.view);
+                assert_eq!(view, None, "signature_counts is {signature_counts:?}");
+            }
+        }
+    }
+
+    #[test]
     fn a_torn_lock_leaves_the_previous_counter_and_an_unreadable_long_slot_loses_it() {
         let directory = tempfile::tempdir().unwrap();
         let (path, owner) = (

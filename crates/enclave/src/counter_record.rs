@@ -29,7 +29,7 @@ pub(crate) const SLOTS_START: usize = RING_START + (6 << 20) + 2 * PAGE_BYTES;
 pub(crate) const MIRROR_START: usize = SLOTS_START + (256 << 10);
 
 /// Where the records of one size are. A write goes to one slot of one layout, and to its mirror.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Layout {
     slots_start: usize,
     pub mirror_start: usize,
