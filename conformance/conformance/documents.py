@@ -39,7 +39,12 @@ def verify_file(verifier: Verifier, file: Iterable[bytes]) -> Summary:
             yield line, document
 
     documents = parse_lines()
+    first_is_statement = None
     for line, document in documents:
+        if first_is_statement is None:
+            first_is_statement = "statement" in document
+        is_uniform = first_is_statement == ("statement" in document)
+        require(is_uniform, "a file with a statement has a line that is no part of one")
         if "checkpoint" in document and "cutoff" not in document:
             verify_read(verifier, leaves, document)
             summary.hash_only_count += sum(len(leaf) == 2 for leaf in leaves)

@@ -63,6 +63,8 @@ def test_only_a_complete_statement_verifies(cli: Cli) -> None:
 
     altered = [lines[:index] + lines[index + 1 :] for index in range(1, 5)]
     altered += [[*lines[:3], substitute, lines[4]] for substitute in (earlier, others[1], lines[4])]
+    for extra in (earlier, lines[4]):
+        altered += [[*lines, extra], [extra, *lines]]
     altered += [
         [json.dumps(it).encode(), *lines[1:]] for it in alter_each_value(json.loads(lines[0]))
     ]

@@ -117,17 +117,18 @@ pub fn verify_lines(epochs: &mut EpochChain, lines: &[impl AsRef<[u8]> + Sync]) 
     let mut verifier = FileVerifier::default();
     let verdicts = verifier.record_results((1..).zip(check_documents(epochs, lines)));
     let mut results = Vec::with_capacity(lines.len());
-    for Verdict { line_number, document_count, result, .. } in
-        verdicts.into_iter().chain(verifier.finish())
-    {
-        // The first line of an incomplete statement has a result already.
-        if document_count == 0 {
-            results[line_number as usize - 1] = result;
-            continue;
-        }
+    // These replace the result of a line that has a verdict of its own.
+    let (statement_errors, verdicts): (Vec<_>, Vec<_>) =
+        verdicts.into_iter().chain(verifier.finish()).partition(|it| it.document_count == 0);
+    for Verdict { document_count, result, .. } in verdicts {
         let copy_result = |_| result.as_ref().cloned().map_err(|error| anyhow!("{error:#}"));
         results.extend((1..document_count).map(copy_result));
         results.push(result);
+    }
+    for Verdict { line_number, result, .. } in statement_errors {
+        if let line_result @ Ok(_) = &mut results[line_number as usize - 1] {
+            *line_result = result;
+        }
     }
     results
 }
@@ -140,7 +141,10 @@ pub struct FileVerifier {
     open_evidence: Option<OpenEvidence>,
     /// Present if the file's lists must be complete, until a line is invalid. That line may be any list's.
     list_checker: Option<ListChecker>,
+    /// Stays after its last receipt, because only another statement may follow that.
     open_statement: Option<OpenStatement>,
+    /// The first line that is no part of a statement. A reader would sum it with a later one's receipts.
+    first_other_line_number: Option<u64>,
 }
 
 /// Leaves that wait for their checkpoint.
@@ -187,14 +191,33 @@ impl FileVerifier {
 
     /// The verdict counts no document, because the statement's lines have verdicts of their own.
     fn end_statement(&mut self, cause: impl std::fmt::Display) -> Option<Verdict> {
-        let statement = self.open_statement.take()?;
+        let statement = self.open_statement.take().filter(|it| !it.is_complete())?;
         let (line_number, result) = (statement.line_number, Err(statement.build_error(cause)));
         Some(Verdict { line_number, document_count: 0, result, fact: None })
     }
 
-    /// Returns a verdict if a statement is open, and `checked` is not its next receipt.
-    fn continue_statement(&mut self, checked: &anyhow::Result<Checked>) -> Option<Verdict> {
-        let statement = self.open_statement.as_mut()?;
+    /// Returns a verdict if `checked` is not the open statement's next receipt, or mixes statements and other lines.
+    fn continue_statement(
+        &mut self,
+        line_number: u64,
+        checked: &anyhow::Result<Checked>,
+    ) -> Option<Verdict> {
+        let is_statement = matches!(checked, Ok(Checked::Statement(..)));
+        let Some(statement) = self.open_statement.as_mut().filter(|it| !it.is_complete()) else {
+            let follows_statement = self.open_statement.take().is_some();
+            let line_number = match is_statement {
+                true => self.first_other_line_number.take()?,
+                false if follows_statement => line_number,
+                false => {
+                    self.first_other_line_number.get_or_insert(line_number);
+                    return None;
+                }
+            };
+            let error = anyhow!(
+                "this line is no part of a statement: a file with a statement must have only statements"
+            );
+            return Some(Verdict { line_number, document_count: 0, result: Err(error), fact: None });
+        };
         let result = match checked {
             Ok(Checked::Certified {
                 claim: TreeClaim::Inclusion { position, entry: Some(entry), .. },
@@ -202,7 +225,6 @@ impl FileVerifier {
             }) => statement.push_entry(*position, entry),
             _ => Err(anyhow!("a line is no valid receipt")),
         };
-        self.open_statement.take_if(|statement| result.is_ok() && statement.is_complete());
         self.end_statement(result.err()?)
     }
 
@@ -242,11 +264,11 @@ impl FileVerifier {
     ) -> Vec<Verdict> {
         let mut verdicts = Vec::new();
         for (line_number, checked) in results {
-            verdicts.extend(self.continue_statement(&checked));
+            verdicts.extend(self.continue_statement(line_number, &checked));
             let (result, fact) = match checked {
                 Ok(Checked::Statement(statement, positions)) => {
-                    let opened = OpenStatement::new(line_number, &statement, positions);
-                    self.open_statement = Some(opened).filter(|it| !it.is_complete());
+                    self.open_statement =
+                        Some(OpenStatement::new(line_number, &statement, positions));
                     (Ok(None), Some(ProvedFact::Statement(statement)))
                 }
                 Ok(Checked::Leaf { position, leaf_hash, content }) => {
