@@ -199,6 +199,15 @@ def test_commands_append_once_and_find(shared_cluster, tmp_path):
     assert parse_payloads(run_as_member(shared_cluster, 3, "inbox", "--from", position)) == [b"a"]
 
 
+def test_a_key_without_space_for_a_suffix_appends_no_piped_line(shared_cluster):
+    reference = create_label()
+    append = ["append", "--reference", reference, "--lines", "-", "--idempotency-key"]
+    failure = {"expected_code": 2, "expected_error": "nothing was appended"}
+    assert run_as_member(shared_cluster, 0, *append, "k" * 255, input="a\nb\n", **failure) == ""
+    run_as_member(shared_cluster, 0, *append, reference.ljust(234, "k"), input="c\nd\n")
+    assert parse_payloads(run_as_member(shared_cluster, 0, "find", reference)) == [b"c", b"d"]
+
+
 def test_a_statement_verifies_only_if_it_is_complete(shared_cluster, stream_id):
     bank, other = map(shared_cluster.create_client, (1, 2))
     writer = other.open_stream(stream_id)
@@ -237,6 +246,9 @@ def test_a_statement_verifies_only_if_it_is_complete(shared_cluster, stream_id):
     altered += [[*lines[:5], substitute, lines[6]] for substitute in [lines[4], lines[1]]]
     altered += [[*lines[:4], before.to_json(), *lines[5:]], [*lines[:6], after.to_json()]]
     altered.append([lines[0].replace('"received_count":3', '"received_count":2'), *lines[1:6]])
+    for extra in [lines[6], before.to_json(), after.to_json()]:
+        altered += [[*lines, extra], [extra, *lines]]
+        verify_text(shared_cluster, text + extra, expected_code=1, expected_error="no part of")
     header = json.loads(lines[0])
     header["statement"]["signatures"] = header["statement"]["signatures"][:1]
     altered.append([json.dumps(header), *lines[1:]])

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use futures::future::Either;
 use futures::{FutureExt, TryFutureExt};
@@ -11,12 +11,14 @@ use nuvale_client::{
     Client, Envelope, KeyedEntry, KeyedRecord, KeyedWriter, LineReader, Rejection,
 };
 use nuvale_types::Position;
+use nuvale_types::envelope::MAX_LABEL_BYTES;
 use nuvale_types::limits::MAX_ENTRY_BYTES;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 
 use super::input::{Input, is_regular_file};
 use super::{ENTRY_OVERHEAD_BYTES, MAX_PENDING_BYTES, QueueItem};
+use crate::exit::ClassifyError;
 use crate::input_file::open_input;
 use crate::output::print_progress;
 
@@ -28,6 +30,17 @@ pub async fn number_entries(
     input: Input,
     envelope: Envelope,
 ) -> anyhow::Result<KeyedEntries> {
+    let max_key_bytes = MAX_LABEL_BYTES - format!("/{}", u64::MAX).len();
+    if matches!(&input, Input::Lines(path) if !is_regular_file(path))
+        && let Some(key) = envelope.idempotency_key.as_ref().filter(|it| it.len() > max_key_bytes)
+    {
+        return Err(anyhow!(
+            "nothing was appended: the idempotency key has {} bytes, expected at most {max_key_bytes} \
+             with the lines of a pipe, because each further line adds a suffix",
+            key.len()
+        ))
+        .or_usage_error();
+    }
     let build_envelope = move |number: usize| {
         let add_suffix =
             |key: &String| if number > 1 { format!("{key}/{number}") } else { key.clone() };
