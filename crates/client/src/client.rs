@@ -195,6 +195,11 @@ impl Client {
     }
 
     pub(crate) fn build_timeout_error(&self, node_id: NodeId, cause: NodeError) -> Error {
-        Error::Timeout { timeout: self.0.options.timeout, node_id, cause: Arc::new(cause) }
+        match self.0.key.find_certificate_failure() {
+            Some(error) => error.into(),
+            None => {
+                Error::Timeout { timeout: self.0.options.timeout, node_id, cause: Arc::new(cause) }
+            }
+        }
     }
 }

@@ -9,7 +9,7 @@ mod uri;
 
 use std::fmt;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::BoxFuture;
 use nuvale_api::files::FileError;
@@ -27,6 +27,8 @@ const CERTIFICATE_LIFETIME: Duration = Duration::from_secs(3600);
 /// The remaining lifetime tolerates a node's clock that is ahead.
 const CERTIFICATE_RENEWAL_AGE: Duration = Duration::from_secs(900);
 const RENEWAL_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+/// A signature that has taken this long is the cause of a timeout.
+const MIN_REPORTED_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum SignerError {
@@ -59,6 +61,40 @@ pub struct Signer(Arc<SignerState>);
 struct SignerState {
     public_key: PublicKey,
     backend: Backend,
+    health: parking_lot::Mutex<KeyHealth>,
+}
+
+/// Of an external key.
+#[derive(Default)]
+struct KeyHealth {
+    /// Of the last signature that has ended.
+    failure: Option<SignerError>,
+    /// Of the signatures in progress, ascending.
+    start_times: Vec<Instant>,
+}
+
+/// A signature in progress.
+struct PendingSignature<'signer>(&'signer SignerState, Instant);
+
+impl<'signer> PendingSignature<'signer> {
+    fn start(signer: &'signer SignerState) -> Self {
+        let mut health = signer.health.lock();
+        Self(signer, *health.start_times.push_mut(Instant::now()))
+    }
+}
+
+impl Drop for PendingSignature<'_> {
+    /// A caller that times out may cancel the signature before it asks for the cause.
+    fn drop(&mut self) {
+        let mut health = self.0.health.lock();
+        let index = health.start_times.partition_point(|time| *time < self.1);
+        health.start_times.remove(index);
+        health.failure = find_timeout(self.1).or(health.failure.take());
+    }
+}
+
+fn find_timeout(start_time: Instant) -> Option<SignerError> {
+    Some(start_time.elapsed()).filter(|it| *it >= MIN_REPORTED_DELAY).map(SignerError::Timeout)
 }
 
 enum Backend {
@@ -75,7 +111,8 @@ struct IssuedCertificate {
 impl From<SigningKey> for Signer {
     fn from(key: SigningKey) -> Self {
         let public_key = key.public_key();
-        Self(Arc::new(SignerState { public_key, backend: Backend::Local(key, OnceLock::new()) }))
+        let backend = Backend::Local(key, OnceLock::new());
+        Self(Arc::new(SignerState { public_key, backend, health: Default::default() }))
     }
 }
 
@@ -83,7 +120,7 @@ impl Signer {
     pub fn from_external_key(key: impl ExternalKey) -> Self {
         let public_key = key.get_public_key();
         let backend = Backend::External(Box::new(key), Default::default());
-        Self(Arc::new(SignerState { public_key, backend }))
+        Self(Arc::new(SignerState { public_key, backend, health: Default::default() }))
     }
 
     /// `source` is the path of a key file or a `pkcs11:` URI. Blocks on the disk or the HSM.
@@ -109,10 +146,28 @@ impl Signer {
             Backend::Local(key, _) => return Ok(key.sign(&message)),
             Backend::External(key, _) => key,
         };
+        let pending = PendingSignature::start(&self.0);
         let result = tokio::time::timeout(SIGNATURE_TIMEOUT, key.sign_message(message.clone()));
-        let signature = result.await.or(Err(SignerError::Timeout(SIGNATURE_TIMEOUT)))??;
-        self.0.public_key.verify(&message, &signature).or(Err(SignerError::InvalidSignature))?;
-        Ok(signature)
+        let result = result.await.unwrap_or(Err(SignerError::Timeout(SIGNATURE_TIMEOUT)));
+        let result = result.and_then(|signature| {
+            let verdict = self.0.public_key.verify(&message, &signature);
+            verdict.map(|()| signature).or(Err(SignerError::InvalidSignature))
+        });
+        drop(pending);
+        self.0.health.lock().failure = result.as_ref().err().cloned();
+        result
+    }
+
+    /// The error of an external key whose last signature has failed, or whose oldest one is overdue.
+    pub fn find_failure(&self) -> Option<SignerError> {
+        let health = self.0.health.lock();
+        health.failure.clone().or_else(|| find_timeout(*health.start_times.first()?))
+    }
+
+    /// Like [`Signer::find_failure`], if a new connection has no certificate to present.
+    pub fn find_certificate_failure(&self) -> Option<SignerError> {
+        let Backend::External(_, cached) = &self.0.backend else { return None };
+        self.find_failure().filter(|_| !cached.try_lock().is_ok_and(|issued| issued.is_some()))
     }
 
     /// Creates a TLS key that authenticates as this key until `expiry_time`.

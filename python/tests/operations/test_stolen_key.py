@@ -119,6 +119,21 @@ def test_a_block_refuses_the_next_append_of_an_open_writer(cluster: LocalCluster
         writer.append(b"after the block")
 
 
+def test_a_blocked_key_gets_a_rejection_of_a_keyed_append(cluster: LocalCluster) -> None:
+    warm_client = cluster.create_client(1, timeout=3)
+    warm_client.append_once(b"before the block", "first")
+    for node_id in cluster.node_ids:
+        block = [BINARY, "block", "--cluster-dir", cluster.directory, "--node", node_id]
+        run_command(*block, "member:1")
+        wait_for_record(cluster, node_id, event="key_blocked")
+        # Other nodes still answer the lookup, until all have the block.
+        with pytest.raises(nuvale.RejectedError, match="blocked the key"):
+            cluster.create_client(1, pinned_node=0, timeout=3).append_once(b"blocked", "second")
+    for client in [warm_client, cluster.create_client(1, timeout=3)]:
+        with pytest.raises(nuvale.RejectedError, match="blocked the key"):
+            client.append_once(b"blocked", "second")
+
+
 def test_the_log_names_peers_auditors_and_unknown_keys(
     cluster: LocalCluster, tmp_path: Path
 ) -> None:

@@ -216,7 +216,12 @@ impl FileVerifier {
             let error = anyhow!(
                 "this line is no part of a statement: a file with a statement must have only statements"
             );
-            return Some(Verdict { line_number, document_count: 0, result: Err(error), fact: None });
+            return Some(Verdict {
+                line_number,
+                document_count: 0,
+                result: Err(error),
+                fact: None,
+            });
         };
         let result = match checked {
             Ok(Checked::Certified {

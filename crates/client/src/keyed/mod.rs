@@ -8,6 +8,7 @@
 mod lookup;
 mod record;
 mod repeats;
+mod request;
 mod rounds;
 
 use std::sync::Arc;
@@ -17,12 +18,11 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use nuvale_types::envelope::{KEYED_STREAM_ID, KeyDigest};
 use nuvale_types::{Envelope, EnvelopeError, StreamKey};
-use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::{Semaphore, mpsc};
 
 pub use self::record::KeyedRecord;
-pub use self::repeats::KeyedEntry;
-use self::repeats::KeyedRequest;
+pub use self::request::KeyedEntry;
+use self::request::{KeyedRequest, RoundFailure};
 use self::rounds::Rounds;
 use crate::{AppendError, Client, Error, Rejection};
 
@@ -44,6 +44,7 @@ pub struct KeyedWriter {
     /// `budget` bounds the queue.
     requests: mpsc::UnboundedSender<KeyedRequest>,
     budget: Arc<Semaphore>,
+    round_failure: RoundFailure,
 }
 
 impl Client {
@@ -54,9 +55,10 @@ impl Client {
             stream_id: KEYED_STREAM_ID,
         };
         let (requests, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(Rounds::new(self.clone(), stream).run(receiver));
+        let round_failure = RoundFailure::default();
+        tokio::spawn(Rounds::new(self.clone(), stream, round_failure.clone()).run(receiver));
         let budget = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
-        Ok(KeyedWriter { client: self.clone(), stream, requests, budget })
+        Ok(KeyedWriter { client: self.clone(), stream, requests, budget, round_failure })
     }
 }
 
@@ -95,17 +97,12 @@ impl KeyedWriter {
 
     async fn queue_entry(&self, digest: KeyDigest, stored: Bytes) -> PendingKeyedAppend {
         let cost = (stored.len() + ENTRY_OVERHEAD_BYTES).min(MAX_QUEUED_BYTES) as u32;
-        let _permit =
+        let permit =
             self.budget.clone().acquire_many_owned(cost).await.expect("the budget stays open");
-        let (timeout, (reply, outcome)) = (self.client.0.options.timeout, oneshot::channel());
-        let deadline = Instant::now() + timeout;
-        // A failure drops `reply`.
-        self.requests.send(KeyedRequest { digest, stored, deadline, reply, _permit }).ok();
-        let convert_outcome = move |outcome| match outcome {
-            Ok(Ok(outcome)) => outcome,
-            Ok(Err(_)) if Instant::now() < deadline => Err(AppendError::Unknown(Error::Shutdown)),
-            _ => Err(AppendError::Unknown(Error::KeyedTimeout(timeout))),
-        };
-        timeout_at(deadline, outcome).map(convert_outcome).boxed()
+        let (client, round_failure) = (self.client.clone(), self.round_failure.clone());
+        let (request, outcome) = KeyedRequest::new(client, round_failure, (digest, stored), permit);
+        // A failure drops the request, which its caller sees as a shutdown.
+        self.requests.send(request).ok();
+        outcome.boxed()
     }
 }

@@ -1,40 +1,14 @@
 //! The outcome of an entry whose key is committed already.
 
-use bytes::Bytes;
 use futures::{StreamExt, stream};
 use nuvale_types::StreamKey;
-use nuvale_types::envelope::KeyDigest;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
-use tokio::time::Instant;
 
+use super::request::{KeyedEntry, KeyedRequest};
+use crate::clock::read_time;
 use crate::read::CertificateChoice;
 use crate::{AppendError, Client, CommittedEntry, Error, Rejection};
 
 const MAX_CONCURRENT_READS: usize = 8;
-
-/// The committed entry with an idempotency key.
-#[derive(Clone, Debug)]
-pub struct KeyedEntry {
-    pub entry: CommittedEntry,
-    /// Whether an earlier append has committed it.
-    pub is_repeat: bool,
-}
-
-pub(super) struct KeyedRequest {
-    pub digest: KeyDigest,
-    /// With the envelope.
-    pub stored: Bytes,
-    /// Its caller has a timeout from then on.
-    pub deadline: Instant,
-    pub reply: oneshot::Sender<Result<KeyedEntry, AppendError>>,
-    pub _permit: OwnedSemaphorePermit,
-}
-
-impl KeyedRequest {
-    pub fn send_outcome(self, outcome: Result<KeyedEntry, AppendError>) {
-        self.reply.send(outcome).ok();
-    }
-}
 
 /// Compares each request with the entry at its sequence number.
 pub(super) async fn resolve_repeats(
@@ -60,7 +34,12 @@ async fn resolve_consecutive_repeats(
     run: Vec<(u64, KeyedRequest)>,
 ) {
     let (end_sequence, mut page) = (run[run.len() - 1].0 + 1, Ok(Vec::<CommittedEntry>::new()));
-    for (sequence, request) in run.into_iter().filter(|(_, it)| Instant::now() < it.deadline) {
+    for (sequence, request) in run {
+        if read_time() >= request.deadline {
+            let error = Error::KeyedTimeout(client.0.options.timeout);
+            request.send_outcome(Err(AppendError::Unknown(error)));
+            continue;
+        }
         if page.as_ref().is_ok_and(|page| page.last().is_none_or(|last| last.sequence < sequence)) {
             let count = end_sequence - sequence;
             page = client.find_entries(stream, sequence, count, CertificateChoice::Earliest).await;

@@ -9,7 +9,9 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::lookup::{Lookup, LookupLength};
-use super::repeats::{KeyedEntry, KeyedRequest, resolve_repeats};
+use super::repeats::resolve_repeats;
+use super::request::{KeyedEntry, KeyedRequest, RoundFailure, Stage, convert_unsent_error};
+use crate::clock::read_time;
 use crate::{AppendError, Client, Error, Rejection, StreamOptions, StreamWriter};
 
 /// What a writer has in flight at most. Nodes charge a member for the bytes of a round that fails.
@@ -30,12 +32,13 @@ pub(super) struct Rounds {
     conflict_count: u32,
     /// Until then, the next round waits for a commit of another writer.
     yield_end: Option<Instant>,
+    failure: RoundFailure,
 }
 
 impl Rounds {
-    pub fn new(client: Client, stream: StreamKey) -> Self {
+    pub fn new(client: Client, stream: StreamKey, failure: RoundFailure) -> Self {
         let (waiting, writer, known_length, conflict_count, yield_end) = Default::default();
-        Self { client, stream, waiting, writer, known_length, conflict_count, yield_end }
+        Self { client, stream, waiting, writer, known_length, conflict_count, yield_end, failure }
     }
 
     /// Ends once all senders are dropped and every entry has its outcome.
@@ -59,12 +62,12 @@ impl Rounds {
     }
 
     fn take_round(&mut self) -> Vec<KeyedRequest> {
-        let (mut round, mut round_bytes, now) = (Vec::new(), 0, Instant::now());
+        let (mut round, mut round_bytes, now) = (Vec::new(), 0, read_time());
         while round.len() < MAX_LOOKUP_KEYS
             && round_bytes < MAX_ROUND_BYTES
             && let Some(request) = self.waiting.pop_front()
         {
-            if now < request.deadline {
+            if let Some(request) = request.enter_stage(Stage::Waiting, now) {
                 round_bytes += request.stored.len();
                 round.push(request);
             }
@@ -87,7 +90,7 @@ impl Rounds {
         let started_at = Instant::now();
         let Lookup { head, matches } = match self.look_up_round(&round).await {
             Ok(lookup) => lookup,
-            Err(error) => return fail_requests(round, &error),
+            Err(error) => return self.fail_requests(round, &error),
         };
         let has_other_writer = self.conflict_count > 0
             || self.known_length.is_some_and(|length| length < head.next_sequence);
@@ -95,9 +98,12 @@ impl Rounds {
 
         let (mut matches, mut digests) = (matches.into_iter().peekable(), HashSet::new());
         let (mut repeats, mut absent, mut duplicates) = (Vec::new(), Vec::new(), Vec::new());
+        let now = read_time();
         for (index, request) in (0..).zip(round) {
             match matches.next_if(|it| it.key_index == index) {
-                Some(found) => repeats.push((found.sequence, request)),
+                Some(found) => repeats.extend(
+                    request.enter_stage(Stage::Repeating, now).map(|it| (found.sequence, it)),
+                ),
                 None if digests.insert(request.digest) => absent.push(request),
                 None => duplicates.push(request),
             }
@@ -115,6 +121,13 @@ impl Rounds {
 
     fn requeue_requests(&mut self, requests: Vec<KeyedRequest>) {
         requests.into_iter().rev().for_each(|request| self.waiting.push_front(request));
+    }
+
+    fn fail_requests(&self, requests: impl IntoIterator<Item = KeyedRequest>, error: &Error) {
+        *self.failure.lock() = Some(error.clone());
+        for request in requests {
+            request.send_outcome(Err(convert_unsent_error(error.clone())));
+        }
     }
 
     async fn prepare_writer(
@@ -137,7 +150,6 @@ impl Rounds {
                 Box::pin(client.start_writer(self.stream, head, true, options)).await?
             }
         };
-        writer.continue_from(head);
         Ok(self.writer.insert(writer))
     }
 
@@ -147,7 +159,7 @@ impl Rounds {
         let writer = match self.prepare_writer(head, &requests).await {
             Ok(writer) => writer,
             Err(error) => {
-                fail_requests(requests, &error);
+                self.fail_requests(requests, &error);
                 return false;
             }
         };
@@ -156,7 +168,14 @@ impl Rounds {
             let length = request.stored.len();
             request.send_outcome(Err(Rejection::TooLarge { length, limit }.into()));
         }
-        let outcomes = writer.append_many(requests.iter().map(|request| request.stored.clone()));
+        let now = read_time();
+        let mut requests = Vec::from_iter(
+            requests.into_iter().filter_map(|it| it.enter_stage(Stage::Appending, now)),
+        );
+        // Concurrent callers and requeued entries are slightly out of order.
+        requests.sort_by_key(|request| request.deadline);
+        let outcomes =
+            writer.append_after(head, requests.iter().map(|it| (it.stored.clone(), it.deadline)));
         let (mut retried, mut has_committed) = (Vec::new(), false);
         for (request, outcome) in requests.into_iter().zip(outcomes) {
             match outcome.await {
@@ -168,30 +187,19 @@ impl Rounds {
                 Err(AppendError::Rejected(Rejection::SequenceConflict { sequence, .. })) => {
                     (self.known_length, self.conflict_count) =
                         (Some(sequence + 1), self.conflict_count + 1);
-                    retried.push(request);
+                    retried.extend(request.enter_stage(Stage::Waiting, read_time()));
                 }
                 Err(AppendError::Rejected(Rejection::EarlierEntryRejected)) => {
-                    retried.push(request)
+                    retried.extend(request.enter_stage(Stage::Waiting, read_time()))
                 }
                 Err(AppendError::Rejected(Rejection::NotSent(error))) => {
-                    fail_requests([request], &error)
+                    self.fail_requests([request], &error)
                 }
                 Err(error) => request.send_outcome(Err(error)),
             }
         }
+        self.failure.lock().take_if(|_| has_committed);
         self.requeue_requests(retried);
         has_committed
-    }
-}
-
-/// An earlier append of the key may be committed, so only a permanent error is a rejection.
-fn fail_requests(requests: impl IntoIterator<Item = KeyedRequest>, error: &Error) {
-    for request in requests {
-        request.send_outcome(Err(match error {
-            Error::Refused { .. } | Error::UnknownKey | Error::TooManyStreams { .. } => {
-                Rejection::NotSent(error.clone()).into()
-            }
-            _ => AppendError::Unknown(error.clone()),
-        }));
     }
 }

@@ -75,7 +75,9 @@ impl Task for Driver {
         // The writer receives every entry that has expired by this time, so their outcomes stay in order.
         let start_time = read_time();
         let (arrival_time, is_closed) = self.inbox.take_entries(&mut self.arrivals);
-        if let Some(head) = self.inbox.take_next_head() {
+        if !self.arrivals.is_empty()
+            && let Some(head) = self.inbox.take_next_head()
+        {
             self.writer.continue_from(head);
             self.certificate_choice = CertificateChoice::Newest;
         }

@@ -199,14 +199,28 @@ impl Inbox {
         }
     }
 
-    /// See [`nuvale_flow::Writer::continue_from`].
-    pub fn continue_from(&self, head: StreamHead) {
+    /// See [`nuvale_flow::Writer::continue_from`]. The deadlines of `entries` ascend.
+    pub fn continue_from(
+        &self,
+        head: StreamHead,
+        entries: impl Iterator<Item = (Bytes, Timestamp, Recipient)>,
+    ) {
         let mut state = self.state.lock();
-        (state.next_head, state.next_sequence) = (Some(head), head.next_sequence);
-        (state.rejected_call_index, state.may_repeat_entries) = (u64::MAX, false);
+        (state.next_head, state.may_repeat_entries) = (Some(head), false);
+        state.arrival_time = Some(read_time());
+        for (payload, deadline, recipient) in entries {
+            if state.has_task_failed {
+                recipient.reject(Rejection::NotSent(Error::Shutdown).into());
+                continue;
+            }
+            state.entry_bytes += get_queue_cost(&payload);
+            state.entries.push(QueuedEntry::new(payload, deadline, recipient));
+        }
+        drop(state);
+        self.writer.wake_task();
     }
 
-    /// Call it after [`Inbox::take_entries`]. The result applies to those entries.
+    /// Call it after [`Inbox::take_entries`] has returned entries. The result applies to those.
     pub fn take_next_head(&self) -> Option<StreamHead> {
         self.has_fixed_sequences.then(|| self.state.lock().next_head.take())?
     }

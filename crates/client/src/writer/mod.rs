@@ -21,6 +21,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use nuvale_flow::Timestamp;
 use nuvale_types::{StreamHead, StreamId, StreamKey};
 use tokio::sync::oneshot;
 
@@ -194,9 +195,20 @@ impl StreamWriter {
         self.first_sequence.ok_or(Error::UnconfirmedFirstSequence)
     }
 
-    /// See [`nuvale_flow::Writer::continue_from`].
-    pub(crate) fn continue_from(&self, head: StreamHead) {
-        self.inbox.continue_from(head);
+    /// See [`nuvale_flow::Writer::continue_from`]. Each payload has its deadline, and those ascend.
+    pub(crate) fn append_after(
+        &self,
+        head: StreamHead,
+        entries: impl Iterator<Item = (Bytes, Timestamp)>,
+    ) -> Vec<PendingAppend> {
+        let mut outcomes = Vec::new();
+        let entries = entries.map(|(payload, deadline)| {
+            let ((payload, recipient), pending) = attach_future(payload);
+            outcomes.push(pending);
+            (payload, deadline, recipient)
+        });
+        self.inbox.continue_from(head, entries);
+        outcomes
     }
 
     /// Queues the entry at once, or rejects it if the queue is full. Dropping the result does not

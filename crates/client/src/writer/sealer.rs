@@ -3,7 +3,7 @@
 //! A local key signs within the writer's turn. An external one signs one submission at a time in the background,
 //! while the next group collects. Entries count as sent only once they are signed, so a failed signer rejects them.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use nuvale_flow::Sealer;
@@ -17,8 +17,6 @@ use crate::{Client, Signer, SignerError};
 
 /// The delay before a failed signature is reported and repeated.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// A signature that has taken this long is the cause of an entry's timeout.
-const MIN_REPORTED_DELAY: Duration = Duration::from_millis(250);
 
 pub(super) struct StreamSealer {
     ledger_id: LedgerId,
@@ -29,10 +27,9 @@ pub(super) struct StreamSealer {
     submission_count: u64,
     task: TaskHandle,
     operation: Option<Operation<Result<Submission, SignerError>>>,
-    start_time: Instant,
     /// From an external key. Its entries may have expired since, and the stream's head may have moved.
     signed: Option<Submission>,
-    failure: Option<SignerError>,
+    has_failed: bool,
 }
 
 impl StreamSealer {
@@ -45,16 +42,15 @@ impl StreamSealer {
             submission_count: 0,
             task,
             operation: None,
-            start_time: Instant::now(),
             signed: None,
-            failure: None,
+            has_failed: false,
         }
     }
 
     /// Returns whether the external key has answered since the last call.
     pub fn poll_signature(&mut self) -> bool {
         let Some(result) = Operation::take_result(&mut self.operation) else { return false };
-        (self.failure, self.signed) = (result.as_ref().err().cloned(), result.ok());
+        (self.has_failed, self.signed) = (result.is_err(), result.ok());
         true
     }
 
@@ -64,9 +60,7 @@ impl StreamSealer {
 
     /// Why entries remain unsigned, if the signer is the cause.
     pub fn find_failure(&self) -> Option<SignerError> {
-        let delay = self.operation.as_ref().map(|_| self.start_time.elapsed());
-        let timeout = delay.filter(|delay| *delay >= MIN_REPORTED_DELAY).map(SignerError::Timeout);
-        self.failure.clone().or(timeout)
+        self.signer.find_failure().filter(|_| self.has_failed || self.operation.is_some())
     }
 
     fn build_submission(
@@ -83,7 +77,6 @@ impl StreamSealer {
     fn start_signature(&mut self, previous: StreamHead, payloads: &[&Bytes]) {
         let (unsigned, signer) = (self.build_submission(previous, payloads), self.signer.clone());
         let message = unsigned.encode_signed_bytes(self.ledger_id);
-        self.start_time = Instant::now();
         self.operation = Some(Operation::start(&self.task, async move {
             let result = signer.sign_message(message).await;
             if result.is_err() {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join_all};
 use nuvale_api::files::read_key_file;
 use nuvale_client::{
-    AppendError, Client, ClientOptions, Cluster, Error, ExternalKey, Rejection, Signer,
+    AppendError, Client, ClientOptions, Cluster, Envelope, Error, ExternalKey, Rejection, Signer,
     SignerError, StreamOptions,
 };
 use nuvale_types::{PublicKey, Signature, SigningKey, StreamId};
@@ -107,5 +107,47 @@ async fn an_entry_that_is_not_signed_is_rejected_and_never_commits() {
         behavior.send_replace(Behavior::Sign);
         let entry = writer.append("signed".into()).await.unwrap();
         assert_eq!((entry.sequence, entry.payload), (sequence, "signed".into()));
+    }
+}
+
+#[tokio::test]
+async fn keyed_entries_that_are_not_signed_are_rejected_and_never_commit() {
+    let cluster = TestCluster::start(4).await;
+    let (client, behavior, _) = create_client(&cluster, Duration::from_secs(5));
+    let writer = &client.open_keyed_writer().await.unwrap();
+    for (sequence, fault) in (0..).zip([Behavior::Fail, Behavior::Hang]) {
+        // All entries but the first wait for a later round.
+        let append_after_delay = |index: u64, payload: &'static [u8]| async move {
+            tokio::time::sleep(Duration::from_millis(300 * index)).await;
+            let idempotency_key = Some(format!("{fault:?} {index}"));
+            writer.append(&Envelope { idempotency_key, ..Default::default() }, payload).await
+        };
+        behavior.send_replace(fault);
+        for outcome in join_all((0..3).map(|index| append_after_delay(index, b"unsigned"))).await {
+            assert!(
+                matches!(outcome, Err(AppendError::Rejected(Rejection::NotSent(Error::Signer(_))))),
+                "{fault:?} gives {outcome:?}"
+            );
+        }
+        behavior.send_replace(Behavior::Sign);
+        let keyed = append_after_delay(0, b"signed").await.unwrap();
+        assert_eq!((keyed.entry.sequence, keyed.is_repeat), (sequence, false));
+    }
+}
+
+#[tokio::test]
+async fn a_key_that_signs_no_certificate_is_the_cause_of_a_timeout() {
+    let cluster = TestCluster::start(4).await;
+    for fault in [Behavior::Fail, Behavior::Hang] {
+        let (client, behavior, _) = create_client(&cluster, Duration::from_secs(2));
+        behavior.send_replace(fault);
+        let error = client.open_stream(StreamId(0), StreamOptions::default()).await.err();
+        assert!(matches!(error, Some(Error::Signer(_))), "{fault:?} gives {error:?}");
+        let envelope = Envelope { idempotency_key: Some("key".into()), ..Default::default() };
+        let outcome = client.open_keyed_writer().await.unwrap().append(&envelope, b"1").await;
+        assert!(
+            matches!(outcome, Err(AppendError::Rejected(Rejection::NotSent(Error::Signer(_))))),
+            "{fault:?} gives {outcome:?}"
+        );
     }
 }

@@ -110,7 +110,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         self.queued_bytes -= get_queue_cost(&entry.payload);
         let chain_id = entry.chain_id;
         self.report_failure(entry, rejection);
-        if self.has_fixed_sequences {
+        if self.has_fixed_sequences && !self.is_conditional {
             // The successors fail for the same cause, since they cannot follow a gap.
             self.rejection = Some(rejection);
             self.resolve_entries();
