@@ -50,4 +50,7 @@ for those members, and 28 ms for a new ledger, in one run each on a shared 32-co
 ## A refused key
 
 An append with a replaced key waited for its whole timeout. The writer now asks a quorum after a refusal, and ends its entries with the answer. Entries that were sent stay *unknown*, also
-at the stream limit: a faulty node could keep the submission until the operators raise the limit. The gateway therefore answers 504 at once, and not 409.
+at the stream limit: a faulty node could keep the submission until the operators raise the limit. The gateway therefore answered 504 at once, and not 409.
+
+It now avoids sending such an entry. Requests with sequence number 0 run at once while the member's streams and the starting ones fit into the limit, and otherwise one at a time, so each loser is
+rejected when it opens its stream. Running all of them in turn would take 1,024 commit latencies for a member's first streams. Separate processes that compete for the last stream still get *unknown*, with the cause.

@@ -20,6 +20,7 @@ mod responses;
 mod routes;
 mod selections;
 mod server;
+mod stream_starts;
 mod tls;
 mod token;
 mod verification;

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::committed_prefixes::CommittedPrefixes;
 use crate::entry_limit::EntryLimit;
 use crate::error::{ApiError, ErrorCode};
+use crate::stream_starts::StreamStarts;
 
 /// How long a request waits for a missing predecessor while the stream does not grow.
 const REORDER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,6 +34,7 @@ pub struct Writers {
     timeout: Duration,
     pub entry_limit: EntryLimit,
     streams: parking_lot::Mutex<HashMap<StreamId, Arc<Stream>>>,
+    stream_starts: StreamStarts,
     committed_prefixes: CommittedPrefixes,
     /// Counts each `POLL_INTERVAL`, which is the only delay that the gateway adds.
     pub predecessor_waits: Counter,
@@ -66,6 +68,7 @@ impl Writers {
             client,
             timeout,
             streams: Default::default(),
+            stream_starts: StreamStarts::default(),
             committed_prefixes: CommittedPrefixes::default(),
             predecessor_waits: Counter::default(),
         }
@@ -110,7 +113,14 @@ impl Writers {
         committed: &mut Vec<CommittedEntry>,
     ) -> Result<(), ApiError> {
         let stream = self.get_stream(stream_id);
-        let queueing = self.queue_in_order(&stream, stream_id, first_sequence, payloads);
+        let mut start_permit = None;
+        let queueing = async {
+            if first_sequence == 0 {
+                start_permit =
+                    Some(self.stream_starts.acquire_permit(&self.client, stream_id).await);
+            }
+            self.queue_in_order(&stream, stream_id, first_sequence, payloads).await
+        };
         let queued = match timeout_at(started_at + self.timeout + REORDER_TIMEOUT, queueing).await {
             Ok(result) => result.map_err(ApiError::from),
             Err(_) => Err(ErrorCode::Unavailable
@@ -121,6 +131,7 @@ impl Writers {
             committed.push(
                 entry.await.inspect_err(|_| queued.has_failed.store(true, Ordering::Relaxed))?,
             );
+            drop(start_permit.take());
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 from jsonschema import validate
 from openapi_spec_validator import validate as validate_description
@@ -115,6 +116,16 @@ def test_a_running_gateway_follows_a_raised_limit_of_streams(cluster):
     (cluster.directory / "change.json").unlink()
     cluster.change_configuration("--max-streams-per-member", 2)
     assert gateway.put_entry(1, 0, b"entry").status == 200
+
+
+def test_requests_that_compete_for_the_last_streams_have_definite_outcomes(cluster):
+    cluster.change_configuration("--max-streams-per-member", 3)
+    gateway = Gateway(cluster).start_process()
+    assert gateway.put_entry(100, 0, b"entry").status == 200
+    with ThreadPoolExecutor(16) as pool:
+        responses = list(pool.map(lambda index: gateway.put_entry(index, 0, b"entry"), range(16)))
+    errors = [response.parse_error() for response in responses if response.status != 200]
+    assert errors == [(409, "too_many_streams", "rejected")] * 14
 
 
 def test_an_idle_gateway_verifies_a_receipt_of_a_newer_epoch(cluster):

@@ -54,6 +54,15 @@ impl Client {
         }
     }
 
+    /// This member's streams according to the node that serves `stream_id`, which may lie.
+    pub async fn list_claimed_streams(
+        &self,
+        stream_id: StreamId,
+    ) -> Result<BTreeSet<StreamId>, Error> {
+        let member_id = self.get_member_id().await?;
+        self.retry_for_stream(stream_id, |node| node.list_streams(member_id)).await
+    }
+
     /// Lists the streams of a member in ascending order. The list has no proof, so it holds the IDs
     /// that more than `max_faulty` nodes of a quorum report.
     pub async fn list_streams(&self, member_id: MemberId) -> Result<Vec<StreamId>, Error> {
