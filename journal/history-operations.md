@@ -16,6 +16,19 @@ A node's restart also ended its verification.
 | How fast does a verification read? | 256 MiB/s; a latency target; yield to the log | Four threads, each of which waits for a write that has outlasted its previous read. That needs no baseline |
 | How fast is history fetched? | 100 MB/s; the rule of [catch-up](catch-up.md) | That rule, with the node's own commit latency |
 
+## The last copy on a removed node
+
+A removal reads samples, so the node that leaves may have the only intact copy of a block. The manual's replacement ended with the removal, and its wipe then needed an operator's key on that machine.
+
+| Option | Result |
+|---|---|
+| Read everything before a removal | The 37 days that this entry removed |
+| Let nodes with damage connect to removed nodes | A connection also gives the ledger to the removed node, which may be compromised |
+| **Demote, wipe, and only then remove** | Chosen as the procedure. Nobody waits for the wipe, a standby node is a source for repairs, and its host key suffices |
+
+`--replace` remains for a node that must leave at once. `--readd` returns it from the epochs alone, and a refused wipe and a declared loss name that option. A compromised node gives its ID to a clean machine in one change,
+so that its disk stays usable as a backup, also with an archive. The earlier runbook demoted it, which with seven voters lowered `max_faulty`, and no step raised it again.
+
 ## Results
 
 `benchmarks/ledger_age.py`, with seven nodes at 3,000 appends/s on one busy 32-core machine. Each cell is one run, or lists several. The archives were directories in a memory file system.

@@ -8,7 +8,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use crate::{
-    Configuration, ConfigurationError, Epoch, EpochChain, Member, MemberId, NodeId, Position,
+    Configuration, ConfigurationError, Epoch, EpochChain, Member, MemberId, NodeId, NodeIdentity,
+    Position,
 };
 
 /// Whose key a key is, and what for.
@@ -96,6 +97,14 @@ impl EpochChain {
             has_gap |= !configuration.members.is_complete();
         }
         Ok(())
+    }
+
+    /// The nodes that the newest epoch no longer lists, each with its last known epoch and its identity there.
+    pub fn list_removed_nodes(&self) -> BTreeMap<NodeId, (Epoch, &NodeIdentity)> {
+        let nodes = self.iter_committees().flat_map(|committee| {
+            committee.configuration().iter_all_nodes().map(|it| (it.id, (committee.epoch(), it)))
+        });
+        nodes.filter(|(node_id, _)| self.current().find_node(*node_id).is_none()).collect()
     }
 
     /// The position from which entries with `member_id` belong to the party that has that ID now.

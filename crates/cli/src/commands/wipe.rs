@@ -92,7 +92,16 @@ async fn check_other_copies(
         .or_usage_error()?;
     let mut check = WipeCheck::new(client, node_id, archive_id);
     let is_running = || !list_node_processes(path).is_empty();
-    check.verify_other_copies(is_running).await.context("nothing was erased")?;
+    let result = check.verify_other_copies(is_running).await;
+    let is_removed = client.cluster().get_committee().find_node(node_id).is_none();
+    if result.is_err() && (is_removed || !is_running()) {
+        let change = format!("submit `configuration propose --readd {node_id}`, and ");
+        print_progress(format_args!(
+            "if the other nodes need this copy for a repair, {}start node {node_id}",
+            if is_removed { &change } else { "" }
+        ));
+    }
+    result.context("nothing was erased")?;
     let directory = stop_node(path).await?;
     let result = check.confirm_other_copies().await;
     result.with_context(|| format!("nothing was erased, and node {node_id} is stopped"))?;

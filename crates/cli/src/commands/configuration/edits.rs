@@ -6,8 +6,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use nuvale_types::{
-    AuditorId, ClientIdentity, ClientRole, Committee, Configuration, FormatVersion, MemberId,
-    NodeId, NodeIdentity, OperatorId,
+    AuditorId, ClientIdentity, ClientRole, Committee, Configuration, EpochChain, FormatVersion,
+    MemberId, NodeId, NodeIdentity, OperatorId,
 };
 
 use super::member_edits::{MemberEditor, MemberEdits};
@@ -25,6 +25,9 @@ pub struct Edits {
     /// Add the members, auditors and operators in PART, and its nodes as standby nodes
     #[arg(long, value_name = "PART")]
     add: Vec<PathBuf>,
+    /// Add the removed node I as a standby node, with the keys and addresses that it last had
+    #[arg(long, value_name = "I")]
+    readd: Vec<NodeId>,
     /// Give the parties in PART their new keys. A member keeps its ID, its streams and its read keys
     #[arg(long, value_name = "PART")]
     rekey: Vec<PathBuf>,
@@ -85,8 +88,8 @@ pub fn parse_role(text: &str) -> anyhow::Result<ClientRole> {
 }
 
 impl Edits {
-    /// The result may be invalid.
-    pub fn apply(&self, current: &Committee) -> anyhow::Result<Configuration> {
+    /// `current` is an epoch of `epochs`. The result may be invalid.
+    pub fn apply(&self, epochs: &EpochChain, current: &Committee) -> anyhow::Result<Configuration> {
         let mut configuration = match &self.from {
             Some(path) => read_edited_configuration(path, current)?,
             None => current.configuration().clone(),
@@ -94,6 +97,13 @@ impl Edits {
         let mut members = MemberEditor::new(&configuration.members)?;
         let mut added = PublicPart::read_all(&self.add).or_usage_error()?;
         members.add_members(std::mem::take(&mut added.members))?;
+        for node_id in &self.readd {
+            let epochs = epochs.truncate_after(current.epoch());
+            let removed = epochs.list_removed_nodes().remove(node_id);
+            let (_, node) =
+                removed.with_context(|| format!("node {node_id} is not a removed node"))?;
+            added.nodes.push(node.clone());
+        }
         add_part(&mut configuration, added)?;
         let mut rekeyed = PublicPart::read_all(&self.rekey).or_usage_error()?;
         members.replace_keys(std::mem::take(&mut rekeyed.members))?;

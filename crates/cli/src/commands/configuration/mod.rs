@@ -160,7 +160,7 @@ async fn propose_change(
 ) -> anyhow::Result<()> {
     let client = connect_client(options).await?;
     let current = &client.cluster().get_committee();
-    let configuration = edits.apply(current)?;
+    let configuration = edits.apply(&client.cluster().get_epochs(), current)?;
     // C7: a skipped epoch may have had the ID. Nodes check every other reuse at `submit`.
     if configuration.members.iter().any(|member| current.get_member(member.id).is_err()) {
         client.fetch_skipped_epochs().await?;
@@ -252,7 +252,8 @@ async fn submit_change(
     let old_ids = proposal.committee().configuration().iter_all_nodes().map(|node| node.id);
     for node_id in old_ids.filter(|id| !listed_ids.contains(id)) {
         print_progress(format_args!(
-            "keep the data of node {node_id} until `nuvale wipe --key` erases it: only that reads the other copies in full"
+            "keep the data of node {node_id}, its archive and its keys, unless `nuvale wipe` has erased it: \
+             it may have the last intact copy of an entry"
         ));
     }
     let size = epochs.get_committee(next.epoch)?.genesis_block().checkpoint.size;

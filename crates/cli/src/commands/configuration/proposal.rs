@@ -377,6 +377,16 @@ impl fmt::Display for Proposal {
                 blocks.end.0
             )?;
         }
+        let first_lost = self.file.loss.as_ref().and_then(|loss| loss.declaration.ranges.first());
+        for (node_id, (last_epoch, _)) in self.epochs.list_removed_nodes() {
+            if first_lost.is_some_and(|range| range.get_blocks().start.0 <= last_epoch) {
+                writeln!(
+                    formatter,
+                    "REMOVED NODE: node {node_id} may hold lost blocks. Unless it was wiped or destroyed, \
+                     return it with `--readd {node_id}`"
+                )?;
+            }
+        }
         let current = self.committee().configuration();
         for line in change.iter().flat_map(|it| diff_configurations(current, &it.configuration)) {
             writeln!(formatter, "{line}")?;

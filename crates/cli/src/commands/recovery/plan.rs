@@ -59,10 +59,13 @@ pub fn write_plan(arguments: &PlanArguments) -> anyhow::Result<()> {
             .extend(certificates.map(|value| Named { name: path.display().to_string(), value }));
     }
     let edit_configuration = &|current: &Committee| {
-        arguments.edits.apply(current).map_err(|error| EditError::from(ClassifiedError(error)))
+        arguments
+            .edits
+            .apply(&known_epochs, current)
+            .map_err(|error| EditError::from(ClassifiedError(error)))
     };
     let options = PlanOptions {
-        known_epochs,
+        known_epochs: known_epochs.clone(),
         edit_configuration,
         accepts_lost_history: arguments.accept_lost_history,
         accepts_unproved_tail: arguments.accept_unproved_tail,

@@ -9,6 +9,7 @@ pub mod equivocation;
 mod false_reports;
 pub mod identities;
 mod join;
+mod last_copy;
 pub mod lost_history;
 pub mod lost_state;
 mod nodes;
