@@ -31,6 +31,17 @@ overwrites a damaged record with a peer's copy, and the index has offsets into i
 So a compressed batch's digest also covers the SHA-256 of its bytes, and a digest still determines every byte of a record. Leaves, roots, submission digests, signatures and the form of a receipt are unchanged, as are the
 digests of uncompressed batches.
 
+**Equal digests mean equal bytes and equal entries**, unless SHA-256 collides:
+
+1. The hashed message is `header, list<(submission digest, signature)>`, followed by the SHA-256 of the encoding exactly if the batch is compressed. The header and the list state their own lengths, so the message is
+   read in one way only, and no compressed batch has the message of an uncompressed one.
+2. For two uncompressed batches the earlier argument holds: a submission's digest covers its header and payloads, and the encoding is canonical.
+3. Two compressed batches have one SHA-256 of all their bytes, including the flag, the groups' boundaries and the padding.
+4. In both cases the list covers the entries. So even a defective decoder can only fail to read a block. It cannot return other entries under the block's digest.
+
+The converse does not hold: one list of submissions has many digests. It had them before, through the header's nonce. Execution drops a repeated submission by its stream and sequence number, and no rule
+uses a batch's digest to find repeats. Only the origin compresses, before it announces a digest. Every other path passes on `Batch::encoded`.
+
 ## Bounds against a faulty peer
 
 The queues of frames, pages and audit items count encoded bytes. Rather than teach each of them about expansion, the format bounds it: the submissions, their leaf hashes and 256 B per submission may take 8 times the encoding's length.
@@ -38,15 +49,37 @@ Uncompressed entries of one byte already needed 7.4 times. The decoder checks th
 
 The protocol's limits count uncompressed bytes. So do flow control, the roles and the length of a read's page, because members can observe those.
 
-**One verdict on every processor.** The `zstd` library decides whether a chunk is valid. Its fast Huffman decoder, which x86 processors without BMI2 skip, does not check that a stream is used up.
-A frame with one extra byte per stream was accepted by it and refused by the other decoder, so a faulty origin could have committed a block that some nodes cannot read. The build now disables the fast decoder,
-which costs 4% of the decompression, and a test has that frame. The library has no switch for it at run time, so a node must be built with the repository's `.cargo/config.toml`.
-`cargo install --git` does not read that file, so the build script of `nuvale-storage`, which nodes and auditors link, fails without the flag. The SDK and the wheels decompress no batch.
-Checking only voters was a wrong first guess. Of 300,000 frames with up to two flipped bits, the fast decoder accepted 41,594 that the strict one refused, and returned other bytes for 4,162 that both accepted.
-Its C and assembly versions had the same counts. The strict decoder gave the same result for every frame with and without BMI2. No other architecture was compared.
-`ZSTD_d_disableHuffmanAssembly` is no substitute, since it selects the fast decoder's C version. A format without Huffman literals would need no flag, but compresses less. It was not measured.
+## One verdict on a chunk
 
-A later release of the library could still refuse a malformed frame that this one accepts. The digest covers the content, so no entry could change. Before such an upgrade, audit the ledger with the new build.
+A faulty origin chooses the compressed bytes. If voters accept a frame that another node or an auditor refuses, or reads differently, a committed block is unreadable there.
+
+The reference library promises nothing for malformed frames. Its fast Huffman decoder, which x86 processors without BMI2 skip, does not check that a stream is used up. Of 300,000 frames with up to two flipped bits,
+it accepted 41,594 that the other decoder refused, and returned other bytes for 4,162 that both accepted.
+
+| Option | Result |
+|---|---|
+| Build with `-DHUF_DISABLE_FAST_DECODE`, and fail a node's build without it | The first fix. It broke `cargo install --git`, left other users of `nuvale-types` unprotected, and still depended on the library's version |
+| `ZSTD_d_disableHuffmanAssembly` | Selects the fast decoder's C version, with the same counts |
+| Forbid Huffman literals | Level -1 has none and stores 0.42 bytes, above the aim. The library would still judge the sequences |
+| Compress again and compare | 5 µs per entry on every node, and it freezes the compressor |
+| Check each frame, and let the library decode it | The check has to decode every bit stream |
+| A format of our own | Needs a compressor too, and auditors could use no existing tool |
+| **Our own decoder for frames of one block** | `nuvale-zstd`, about 500 lines of safe Rust. The stored bytes are unchanged |
+
+The decoder is a function of its input: it keeps no table between calls, and has no code for particular processors. It accepts only well-formed frames, so any conforming library reads a committed ledger.
+The library still compresses. If a later version emits several blocks, the origin stores the chunk raw.
+
+One test pins the result of every flipped bit of a frame. Another mutates frames, and requires the library to return the same bytes for each one that our decoder accepts.
+
+It costs time. In µs per payment message on a busy Intel Xeon, as the best of 60 alternating rounds:
+
+| Messages per chunk | The library, with its fast decoder | Ours |
+|---|---|---|
+| 1 | 5.5 | 8.2 |
+| 4 | 2.4 | 3.3 |
+| 14 | 1.8 | 2.6 |
+
+That is 0.1 cores per node at 150,000 messages a second. Interleaving the four Huffman streams by symbol, and not by word, gained nothing measurable.
 
 ## Reads
 

@@ -4,36 +4,26 @@
 //! chunk, or a single one of any length. So reading an entry decompresses about one chunk.
 //!
 //! Encoding of a group: its uncompressed length (`u32`), the compressed length of each chunk (`u32`),
-//! then the chunks. A chunk is the Zstandard encoding of [`CHUNK_BYTES`], or of the group's remainder.
+//! then the chunks. A chunk is a [`nuvale_zstd`] frame of [`CHUNK_BYTES`], or of the group's remainder.
 
-use std::cell::RefCell;
 use std::ops::Range;
-
-use zstd::bulk::{Compressor, Decompressor};
 
 use crate::encoding::decode_prefix;
 use crate::limits::{MAX_BATCH_BYTES, MAX_BATCH_EXPANSION, MAX_SUBMISSION_BYTES};
 use crate::{Digest, Submission, VerifyError};
 
 /// The most uncompressed bytes in a chunk.
-pub const CHUNK_BYTES: usize = 32 << 10;
+pub const CHUNK_BYTES: usize = nuvale_zstd::MAX_CONTENT_BYTES;
 /// The longest [`GroupHeader`].
 pub const MAX_GROUP_HEADER_BYTES: usize = 4 + 4 * MAX_SUBMISSION_BYTES.div_ceil(CHUNK_BYTES);
 /// Above what Zstandard needs for incompressible bytes.
 const MAX_COMPRESSED_CHUNK_BYTES: usize = CHUNK_BYTES + 1024;
 /// What a submission counts against [`MAX_BATCH_EXPANSION`], besides its bytes and leaf hashes.
 const SUBMISSION_COST_BYTES: usize = 256;
-const COMPRESSION_LEVEL: i32 = 1;
 
 const SAMPLE_COUNT: usize = 256;
 /// `SAMPLE_COUNT` random bytes have 162 distinct values, with a standard deviation of 5. Text has under 100.
 const MAX_DISTINCT_SAMPLES: usize = 140;
-
-thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        Compressor::new(COMPRESSION_LEVEL).expect("COMPRESSION_LEVEL is valid").into();
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
 
 /// How the bytes of a [`SubmissionLocation`] hold their submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,13 +97,9 @@ impl<'bytes> GroupHeader<'bytes> {
                 .ok_or_else(|| build_error("a chunk is truncated"))?;
             let expected_bytes = CHUNK_BYTES.min(self.uncompressed_bytes - index * CHUNK_BYTES);
             let start = output.len();
-            // The slice bounds the output. It has one length for every caller, and so has the verdict.
             output.resize(start + expected_bytes, 0);
-            let result = DECOMPRESSOR
-                .with_borrow_mut(|it| it.decompress_to_buffer(chunk, &mut output[start..]));
-            if result.ok() != Some(expected_bytes) {
-                return Err(build_error("a chunk does not decompress to its declared length"));
-            }
+            nuvale_zstd::decompress_frame(chunk, &mut output[start..])
+                .ok_or_else(|| build_error("a chunk does not decompress to its declared length"))?;
         }
         Ok(())
     }
@@ -205,11 +191,9 @@ fn compress_group(bytes: &[u8], output: &mut Vec<u8>) {
     let lengths_offset = output.len();
     output.resize(lengths_offset + 4 * bytes.len().div_ceil(CHUNK_BYTES), 0);
     for (index, chunk) in bytes.chunks(CHUNK_BYTES).enumerate() {
-        output.reserve(zstd::zstd_safe::compress_bound(chunk.len()));
-        let mut cursor = std::io::Cursor::new(&mut *output);
-        cursor.set_position(cursor.get_ref().len() as u64);
-        let length = COMPRESSOR.with_borrow_mut(|it| it.compress_to_buffer(chunk, &mut cursor));
-        let length = length.expect("output has compress_bound bytes of capacity") as u32;
+        let start = output.len();
+        nuvale_zstd::compress_frame(chunk, output);
+        let length = (output.len() - start) as u32;
         output[lengths_offset + 4 * index..][..4].copy_from_slice(&length.to_le_bytes());
     }
 }

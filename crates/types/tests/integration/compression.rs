@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use nuvale_types::compression::{CHUNK_BYTES, DecompressedGroup, GroupHeader, Packing};
+use nuvale_types::compression::{CHUNK_BYTES, DecompressedGroup, Packing};
 use nuvale_types::encoding::encode;
 use nuvale_types::fixtures::{build_committee, build_configuration, sign_submission};
 use nuvale_types::limits::{MAX_BATCH_BYTES, MAX_BATCH_EXPANSION, MAX_SUBMISSION_ENTRIES};
@@ -33,7 +33,11 @@ fn build_batch(committee: &Committee, submissions: Vec<Submission>) -> VerifiedB
 fn encode_groups(submission_count: u32, groups: &[&[u8]], min_length: usize) -> Vec<u8> {
     let mut encoded = Vec::new();
     for group in groups {
-        let compress_chunk = |chunk| zstd::bulk::compress(chunk, 3).unwrap();
+        let compress_chunk = |chunk| {
+            let mut frame = Vec::new();
+            nuvale_zstd::compress_frame(chunk, &mut frame);
+            frame
+        };
         let chunks = Vec::from_iter(group.chunks(CHUNK_BYTES).map(compress_chunk));
         encoded.extend((group.len() as u32).to_le_bytes());
         encoded.extend(chunks.iter().flat_map(|chunk| (chunk.len() as u32).to_le_bytes()));
@@ -106,31 +110,6 @@ fn an_encoding_that_an_index_cannot_describe_is_refused() {
         encoded[offset..offset + 4].copy_from_slice(&(declared_length as u32).to_le_bytes());
         assert_refused(encoded, "its declared length");
     }
-}
-
-/// A frame (RFC 8878) of 256 zeros as literals in four Huffman streams, each of which needs 9 bytes.
-fn build_huffman_frame(stream_bytes: u16) -> Vec<u8> {
-    let stream = [vec![0; usize::from(stream_bytes) - 1], vec![1]].concat();
-    let (tree, jump_table) = (vec![128, 0x10], stream_bytes.to_le_bytes().repeat(3));
-    let literals = [tree, jump_table, stream.repeat(4)].concat();
-    let literals_header = 0b0110 | 256 << 4 | (literals.len() as u32) << 14;
-    let block = [&literals_header.to_le_bytes()[..3], &literals, &[0]].concat();
-    let block_header = 0b101 | (block.len() as u32) << 3;
-    [&[0x28, 0xb5, 0x2f, 0xfd, 0, 0], &block_header.to_le_bytes()[..3], &block].concat()
-}
-
-/// It needs the flags in `.cargo/config.toml`. Without them the verdict depends on the processor.
-#[test]
-fn a_huffman_stream_with_unused_bytes_is_refused() {
-    let is_accepted = |stream_bytes| {
-        let frame = build_huffman_frame(stream_bytes);
-        let header = encode(&(256_u32, frame.len() as u32));
-        GroupHeader::decode(&header)
-            .unwrap()
-            .decompress_chunks(0..1, &frame, &mut Vec::new())
-            .is_ok()
-    };
-    assert_eq!([9, 10].map(is_accepted), [true, false]);
 }
 
 fn generate_submissions() -> impl Strategy<Value = Vec<Submission>> {
