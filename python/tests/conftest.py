@@ -1,12 +1,8 @@
 import itertools
-import os
 
 import pytest
 
 from support import LocalCluster
-
-# Tests fill segments, disks and links with repeated bytes.
-os.environ.setdefault("NUVALE_NO_COMPRESSION", "true")
 
 _stream_ids = itertools.count(100)
 

@@ -184,7 +184,7 @@ class LocalCluster(ExitStack):
                 with suppress(nuvale.NuvaleError):
                     writer = client.open_stream()
                     while not must_stop.wait(0.005):
-                        writer.append(bytes(entry_bytes))
+                        writer.append(os.urandom(entry_bytes))
 
         with ThreadPoolExecutor() as pool:
             appends = pool.submit(append_until_stopped)

@@ -1,5 +1,6 @@
 """A catch-up that exceeds the disk of an archiving node. Needs root."""
 
+import os
 import signal
 
 from full_disk_support import mount_disk
@@ -15,7 +16,10 @@ def test_an_archiving_node_catches_up_on_more_than_its_disk_holds(stopped_cluste
         f'[archive]\nurl = "{archive_directory.as_uri()}"\nmax_local_bytes = 10_000_000\n'
     )
     cluster.start_all_nodes()
-    writer, payloads = cluster.create_client(pinned_node=1).open_stream(), [bytes(10_000)] * 10
+    writer, payloads = (
+        cluster.create_client(pinned_node=1).open_stream(),
+        [os.urandom(10_000) for _ in range(10)],
+    )
     for _ in range(50):
         writer.append_many(payloads)
     cluster.stop_process(0, signal.SIGTERM)

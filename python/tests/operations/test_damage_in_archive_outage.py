@@ -1,5 +1,6 @@
 """An archive's outage must not hide the damage that its node knows of."""
 
+import os
 import shutil
 
 from support import LocalCluster, wait_until
@@ -17,7 +18,7 @@ def test_a_damaged_archive_is_no_complete_copy_during_an_outage(
     cluster.start_all_nodes()
     writer = cluster.create_client().open_stream()
     for _ in range(500):
-        writer.append(bytes(3000))
+        writer.append(os.urandom(3000))
     first_segment = cluster.directory / "nodes/3/data/log/0000000000.segment"
     wait_until(lambda: not first_segment.exists(), "the first segment is evicted")
     cluster.wait_for_metric(3, ("nuvale_complete_copies",), 4)

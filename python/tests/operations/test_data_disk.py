@@ -1,6 +1,7 @@
 """Faults of the device under the log or a directory archive. Needs root and mkfs.btrfs."""
 
 import mmap
+import os
 import signal
 import subprocess
 
@@ -41,7 +42,7 @@ def test_verification_finds_damage_below_the_page_cache(stopped_cluster, name):
     writer.append(PAYLOAD)
     # A segment is archived once 192 blocks follow it.
     for _ in range(400):
-        writer.append(bytes(1000))
+        writer.append(os.urandom(1000))
     wait_until(lambda: any(path.rglob("0000000001.segment")), "there are two segments")
     verify = [BINARY, "status", "--verify", "--cluster", cluster.cluster_file, "--timeout", "60s"]
     verify += ["--key", cluster.directory / "operators/0.key"]

@@ -260,7 +260,7 @@ def test_segments_that_no_node_has(
     writer = cluster.create_client().open_stream()
     # The segments of the last 192 blocks are not archived.
     for _ in range(300):
-        writer.append(bytes(10_000))
+        writer.append(os.urandom(10_000))
     if has_archive:
         wait_until(
             lambda: not any(cluster.directory.glob(f"nodes/*/data/{pattern}")),

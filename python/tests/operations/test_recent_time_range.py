@@ -1,5 +1,6 @@
 """A member selects recent entries by time while every archive is unreachable."""
 
+import os
 import signal
 import subprocess
 import time
@@ -17,7 +18,7 @@ def test_a_member_lists_a_local_time_range_in_an_archive_outage(stopped_cluster,
         return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
 
     def append_and_check_eviction():
-        writer.append_many([bytes(500)] * 500)
+        writer.append_many([os.urandom(500) for _ in range(500)])
         return not any(cluster.directory.glob("nodes/*/data/log/0000000000.segment"))
 
     for node_id in cluster.node_ids:

@@ -25,7 +25,7 @@ def test_peers_retain_the_blocks_that_a_voter_has_only_in_memory(
         os.mkfifo(pipe)
     writer = cluster.create_client(pinned_node=1).open_stream()
     for _ in range(BLOCK_COUNT):
-        writer.append(bytes(3000))
+        writer.append(os.urandom(3000))
     wait_until(lambda: cluster.get_metrics(1)["nuvale_append_rate",], "the appends have a rate")
     # A rate covers 5 s, so node 3 has reported its last size by then.
     cluster.wait_for_metric(1, ("nuvale_append_rate",), 0)

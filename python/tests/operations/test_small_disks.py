@@ -1,5 +1,6 @@
 """Node 0 frees or reuses the space of a small disk. Needs root."""
 
+import os
 import shutil
 import signal
 from contextlib import suppress
@@ -62,7 +63,7 @@ def test_a_node_frees_its_disk_after_an_archive_outage_with_short_entries(stoppe
     cluster.start_all_nodes()
     append_batches(cluster, 10, [b"entry"])
     cluster.stop_process(0, signal.SIGTERM)
-    append_batches(cluster, 400, [bytes(200)] * 2000)
+    append_batches(cluster, 400, [os.urandom(200) for _ in range(2000)])
     unavailable_directory = archive_directory.rename(cluster.directory / "unavailable")
     archive_directory.touch()
     cluster.start_nodes([0])
@@ -81,7 +82,7 @@ def test_an_archiving_node_frees_the_space_of_large_blocks(stopped_cluster):
     data_directory = mount_data_disk(cluster, 128)
     configure_archive(cluster)
     cluster.start_all_nodes()
-    append_batches(cluster, 800, [bytes(50_000)] * 5)
+    append_batches(cluster, 800, [os.urandom(50_000) for _ in range(5)])
     wait_for_catch_up(cluster, data_directory)
 
 

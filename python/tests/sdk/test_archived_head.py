@@ -1,5 +1,6 @@
 """Streams whose last entry is only in the node's archive."""
 
+import os
 import signal
 
 from gateway_support import lower_entry_limit
@@ -18,7 +19,7 @@ def test_a_pinned_append_applies_the_current_limit(stopped_cluster, tmp_path):
     writer = cluster.create_client(1).open_stream()
 
     def append_and_check_eviction():
-        writer.append_many([bytes(500)] * 500)
+        writer.append_many([os.urandom(500) for _ in range(500)])
         return not (cluster.directory / "nodes/0/data/log/0000000000.segment").exists()
 
     wait_until(append_and_check_eviction, "node 0 has evicted its first segment", 0.1)

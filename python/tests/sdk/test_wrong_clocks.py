@@ -1,6 +1,7 @@
 """A complete time range and a cutoff never change, whatever all the clocks do."""
 
 import json
+import secrets
 from datetime import datetime, timedelta, timezone
 from typing import Any
 
@@ -124,7 +125,7 @@ def test_a_recovery_after_wrong_clocks_adds_no_entry_to_a_complete_range(
 
 def test_voters_without_the_history_keep_a_time_closed(cluster: LocalCluster) -> None:
     # A joined node fetches only a first page of these.
-    append_lines(cluster, ("x" * 10_000 + "\n") * 300)
+    append_lines(cluster, "".join(secrets.token_urlsafe(10_000) + "\n" for _ in range(300)))
     until = get_time()
     run_client(cluster, "cutoff", until)
     with shift_clocks("-1d"):

@@ -11,7 +11,7 @@ use nuvale_types::{Committee, NodeId};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::support::{Invocation, Load, TestCluster, wait_until};
+use crate::support::{Invocation, Load, TestCluster, generate_lines, wait_until};
 
 const FIXTURE_DIRECTORY: &str = "tests/fixtures/version-2-joined";
 const FIXTURE_ENTRY_COUNT: u64 = 415;
@@ -60,7 +60,7 @@ async fn the_audit_of_a_backup_without_its_last_segments_exits_3() {
     let settings_file = cluster.get_directory().get_settings_file(node_id);
     fs::write(settings_file, "[storage]\nsegment_bytes = 40000").unwrap();
     cluster.start_and_wait().await;
-    let lines = format!("{:0500}\n", 0).repeat(500);
+    let lines = generate_lines(500, 500);
     for _ in 0..12 {
         cluster.append_lines(0, &lines).await;
     }
@@ -82,7 +82,7 @@ async fn the_audit_of_a_backup_without_its_last_segments_exits_3() {
 #[tokio::test]
 async fn the_backup_of_a_joined_node_is_complete_and_no_part_of_it_passes_as_complete() {
     let (mut cluster, [joined, restored]) = (TestCluster::start(4).await, [3, 0].map(NodeId));
-    let lines = format!("{:0500}\n", 0).repeat(200);
+    let lines = generate_lines(500, 200);
     let mut receipts = cluster.append_lines(3, &lines).await;
     cluster.kill_nodes(&[joined]).unwrap();
     cluster.wipe_state(joined, &[StatePart::Data]).unwrap();

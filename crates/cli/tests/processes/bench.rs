@@ -159,7 +159,6 @@ async fn a_fault_schedule_runs_on_the_processes_and_is_marked_in_the_report() {
 #[tokio::test]
 async fn payment_messages_are_stored_compressed_and_survive_faults() {
     let mut cluster = TestCluster::create(4).await;
-    cluster.compresses_batches = true;
     cluster.start_and_wait().await;
     let workload = (WORKLOAD.replace("min_bytes = 200", "min_bytes = 2048"))
         .replace("member_count", "payload_format = \"iso20022\"\nmember_count");

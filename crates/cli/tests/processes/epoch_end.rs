@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use nuvale_testkit::local_cluster::StatePart;
 
-use crate::support::TestCluster;
+use crate::support::{TestCluster, generate_lines};
 
 const PAYLOAD: &str = "in one of the last blocks";
 
@@ -16,7 +16,7 @@ async fn one_altered_byte_at_the_end_of_an_epoch_is_corrected_without_a_peer() {
     cluster.assert_ledger_equals(&receipts).await;
     cluster.change_configuration("--max-streams-per-member 9").await;
     // Later appends would write the last page again.
-    cluster.append_lines(0, &"x".repeat(10_000)).await;
+    cluster.append_lines(0, &generate_lines(10_000, 1)).await;
     cluster.run_as_operator("status --verify --timeout 30s").await;
     for node_id in cluster.list_nodes() {
         let path = cluster.get_state_path(node_id, StatePart::Data).join("log/0000000000.segment");

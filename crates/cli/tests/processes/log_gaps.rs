@@ -7,7 +7,7 @@ use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 use serde_json::Value;
 
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TestCluster, generate_lines, generate_text, wait_until};
 
 const DAMAGED_PAYLOAD: &str = "in the damaged block";
 pub const SET_ASIDE_MESSAGE: &str = "moving the rest of the log";
@@ -115,12 +115,12 @@ async fn a_replay_fetches_only_a_missing_segment_that_ends_an_epoch() {
     cluster.append_lines(0, "in the first epoch").await;
     cluster.change_configuration("--max-streams-per-member 9").await;
     for _ in 0..10 {
-        cluster.append_lines(0, &"x".repeat(50_000)).await;
+        cluster.append_lines(0, &generate_lines(50_000, 1)).await;
     }
     let data_directory = cluster.get_state_path(node_id, StatePart::Data);
     wait_until("the second segment has a block", async || {
         let bytes = fs::read(data_directory.join("log/0000000001.segment")).unwrap_or_default();
-        memchr::memmem::find(&bytes, &[b'x'; 100]).is_some()
+        memchr::memmem::find(&bytes, &generate_text(0, 50_000).as_bytes()[..100]).is_some()
     })
     .await;
     cluster.stop_nodes(&[node_id]).await.unwrap();

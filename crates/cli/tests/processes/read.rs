@@ -9,7 +9,9 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::process::ChildStdout;
 
-use crate::support::{Outcome, TIMEOUT, TestCluster, decode_payload, get_numbers, wait_until};
+use crate::support::{
+    Outcome, TIMEOUT, TestCluster, decode_payload, generate_lines, get_numbers, wait_until,
+};
 
 #[tokio::test]
 async fn members_read_only_their_own_payloads() {
@@ -153,7 +155,7 @@ async fn the_persisted_checkpoint_refuses_a_shorter_or_different_ledger() {
 async fn read_output_verifies_offline_only_unaltered() {
     let cluster = TestCluster::start(4).await;
     // About 1.2 MB each, so that a read by member 0 has several pages.
-    let input = format!("{}\n", "x".repeat(60_000)).repeat(21);
+    let input = generate_lines(60_000, 21);
     for member_id in [0, 1, 0, 0] {
         cluster.append_lines(member_id, &input).await;
     }

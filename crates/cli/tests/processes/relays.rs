@@ -6,7 +6,7 @@ use nuvale_testkit::local_cluster::ClusterSpecification;
 use nuvale_types::NodeId;
 
 use crate::faults::recorded_load::{LoadShape, RecordedLoad};
-use crate::support::TestCluster;
+use crate::support::{TestCluster, generate_lines};
 
 const NODE_COUNT: u16 = 20;
 
@@ -21,7 +21,7 @@ async fn a_cluster_with_relays_commits_with_relays_and_the_leader_down() {
     let killed = BTreeSet::from([leader, NodeId(1), NodeId(2), NodeId(3)]);
     cluster.kill_nodes(&Vec::from_iter(killed)).unwrap();
     // Batches of this size take turns among several relays of each group.
-    let receipts = cluster.append_lines(0, &("x".repeat(60_000) + "\n").repeat(8)).await;
+    let receipts = cluster.append_lines(0, &generate_lines(60_000, 8)).await;
     cluster.verify_lines(&receipts).await;
     load.finish_and_check(&cluster).await;
     let (mut forwarded_count, mut dropped_count) = (0.0, 0.0);

@@ -13,7 +13,7 @@ use rustix::fs::OFlags;
 use serde_json::Value;
 use tokio::process::Command;
 
-use crate::support::{Load, Outcome, TestCluster, decode_payload, wait_until};
+use crate::support::{Load, Outcome, TestCluster, decode_payload, generate_text, wait_until};
 
 /// The node whose files the tests change.
 const NODE: NodeId = NodeId(2);
@@ -22,7 +22,7 @@ const LINES_PER_ROUND: usize = 100;
 const NO_SCRUBBER: &str = "scrub_bytes_per_second = 0";
 
 fn format_payload(index: usize) -> String {
-    format!("instruction {index:0488}")
+    generate_text(index, 500)
 }
 
 fn write_settings(cluster: &TestCluster, storage_settings: &str) {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use nuvale_testkit::local_cluster::{LinkShape, StatePart};
 use nuvale_types::NodeId;
 
-use crate::support::{TestCluster, decode_payload, get_numbers, wait_until};
+use crate::support::{TestCluster, decode_payload, generate_lines, get_numbers, wait_until};
 
 const LAGGING_ID: NodeId = NodeId(3);
 const ENTRY_BYTES: usize = 50_000;
@@ -30,7 +30,7 @@ fn append_bytes_with_options(
     byte_count: usize,
     options: &str,
 ) -> impl Future<Output = ()> + use<> {
-    let input = ("x".repeat(ENTRY_BYTES) + "\n").repeat(byte_count / ENTRY_BYTES);
+    let input = generate_lines(ENTRY_BYTES, byte_count / ENTRY_BYTES);
     let append = cluster.invoke_as_member(1, &format!("append --timeout 60s --lines - {options}"));
     async move {
         append.with_input(input).run().await.expect_exit_code(0);
@@ -125,7 +125,9 @@ async fn a_node_that_the_quorum_needs_catches_up() {
 
     cluster.get_links().unwrap().restore_links();
     let mut expected = vec![b"first".to_vec()];
-    expected.extend(vec![vec![b'x'; ENTRY_BYTES]; LAG_BYTES / ENTRY_BYTES + 5]);
+    for line_count in [LAG_BYTES / ENTRY_BYTES, 4, 1] {
+        expected.extend(generate_lines(ENTRY_BYTES, line_count).lines().map(Vec::from));
+    }
     expected.push(b"last".to_vec());
     let read = format!("read --node {LAGGING_ID} --min-size {} --timeout 60s", expected.len());
     let mut lines = cluster.invoke_as_auditor(&read).read_json().await;

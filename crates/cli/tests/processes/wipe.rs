@@ -12,7 +12,7 @@ use crate::reconfiguration::lost_history::{
     declare_loss, wait_for_complete_copies, wait_for_status,
 };
 use crate::storage::{alter_unread_payload, find_unread_payload, start_with_unread_entry};
-use crate::support::{Invocation, Load, TIMEOUT, TestCluster, wait_until};
+use crate::support::{Invocation, Load, TIMEOUT, TestCluster, generate_lines, wait_until};
 
 const NODE: NodeId = NodeId(3);
 const FIRST_SEGMENT: &str = "log/0000000000.segment";
@@ -309,7 +309,7 @@ async fn a_removal_can_require_more_copies_and_never_fewer() {
 /// Every disk is lost before any node has fetched the history, and a quorum votes throughout.
 async fn declare_loss_without_recovery() -> TestCluster {
     let mut cluster = TestCluster::start(5).await;
-    cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(1500)).await;
+    cluster.append_lines(0, &generate_lines(10_000, 1500)).await;
     for (loses_disk, bytes_per_second) in [(true, 1), (false, 100_000_000)] {
         for node_id in cluster.list_nodes() {
             cluster.kill_nodes(&[node_id]).unwrap();

@@ -15,7 +15,7 @@ use tokio_rustls::client::TlsStream;
 
 use super::connect_tls;
 use super::resources::spawn_limited_node;
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TestCluster, generate_lines, wait_until};
 
 async fn connect_member(
     cluster: &TestCluster,
@@ -81,7 +81,7 @@ async fn reads_continue_while_other_keys_hold_all_memory_beyond_the_reserve() {
         ClusterSpecification { node_count: 4, member_count: 201, ..Default::default() };
     let mut cluster = TestCluster::create_from(specification).await;
     cluster.start_and_wait().await;
-    cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(100)).await;
+    cluster.append_lines(0, &generate_lines(10_000, 100)).await;
     let ledger_id = cluster.get_genesis().compute_digest().0.to_vec().into();
     let start = Some(AppendStart { ledger_id, ..Default::default() });
     let mut bytes = Default::default();

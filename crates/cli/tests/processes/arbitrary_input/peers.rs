@@ -19,7 +19,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::{assert_nodes_serve, connect_tls, draw_values, generate_bytes};
-use crate::support::{TIMEOUT, TestCluster, wait_until};
+use crate::support::{TIMEOUT, TestCluster, generate_lines, wait_until};
 
 /// The node with the highest ID opens all of its connections.
 const IMPERSONATED_ID: NodeId = NodeId(3);
@@ -171,7 +171,7 @@ async fn messages_and_pages_pass_payloads_that_the_peer_does_not_read() {
     let node = &cluster.get_genesis().nodes[0];
     let _unread = open_channel(node, &signer, Channel::Payload).await;
     let append = cluster.invoke_as_member(1, "append --node 0 --timeout 60s --lines -");
-    append.with_input(("x".repeat(60_000) + "\n").repeat(200)).read_json().await;
+    append.with_input(generate_lines(60_000, 200)).read_json().await;
 
     let (mut catch_up, mut control) = (
         open_channel(node, &signer, Channel::CatchUp).await,

@@ -23,7 +23,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::client::TlsStream;
 
 use super::{connect_tls, frame_message};
-use crate::support::{EXECUTABLE, Outcome, TestCluster, wait_until};
+use crate::support::{EXECUTABLE, Outcome, TestCluster, generate_lines, wait_until};
 
 const NODE_ID: NodeId = NodeId(0);
 const MIB: usize = 1 << 20;
@@ -69,7 +69,7 @@ async fn wait_for_memory(cluster: &TestCluster, is_expected: fn(usize) -> bool) 
 async fn check_node_under_pressure(cluster: &TestCluster) {
     wait_for_memory(cluster, |bytes| bytes >= 30 * MIB).await;
     let append = cluster.invoke_as_member(1, "append --node 0 --timeout 60s --lines -");
-    append.with_input(("x".repeat(60_000) + "\n").repeat(40)).read_json().await;
+    append.with_input(generate_lines(60_000, 40)).read_json().await;
     cluster.invoke_as_member(1, "read --node 0 --timeout 60s").read_json().await;
     let status = fs::read_to_string(format!("/proc/{}/status", cluster.get_pid(NODE_ID).unwrap()));
     let status = status.unwrap();
@@ -153,7 +153,7 @@ async fn a_reset_ends_a_framed_call_that_only_awaits_its_receipts() {
 #[tokio::test]
 async fn unread_responses_delay_only_the_reads_of_their_key() {
     let cluster = TestCluster::start(4).await;
-    cluster.append_lines(0, &("x".repeat(60_000) + "\n").repeat(40)).await;
+    cluster.append_lines(0, &generate_lines(60_000, 40)).await;
     cluster.invoke_as_member(0, "read --node 0 --min-size 40 --count 1").read_json().await;
     let request = ReadRequest { max_count: 40, ..Default::default() };
     let calls =
@@ -231,7 +231,7 @@ async fn connections_leave_the_descriptors_that_the_log_needs() {
     let idle = join_all(idle).await;
 
     let append = cluster.invoke_as_member(1, "append --node 0 --timeout 60s --lines -");
-    append.with_input(("x".repeat(60_000) + "\n").repeat(40)).read_json().await;
+    append.with_input(generate_lines(60_000, 40)).read_json().await;
     assert!(cluster.read_metric(NODE_ID, "nuvale_budget_refusals_total").await > 0.0);
     drop((with_key, idle));
 }

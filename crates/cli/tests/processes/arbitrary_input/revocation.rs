@@ -8,13 +8,13 @@ use nuvale_types::NodeId;
 use prost::Message;
 
 use super::{connect_tls, frame_message};
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TestCluster, generate_lines, wait_until};
 
 #[tokio::test]
 async fn a_read_that_was_queued_before_a_revocation_returns_no_later_payload() {
     let cluster = TestCluster::start(4).await;
     let append = || cluster.invoke_as_member(0, "append --node 0 --timeout 60s --lines -");
-    append().with_input(("x".repeat(60_000) + "\n").repeat(40)).read_json().await;
+    append().with_input(generate_lines(60_000, 40)).read_json().await;
     let key = read_key_file(cluster.get_directory().get_auditor_key_file()).unwrap();
     let node = &cluster.get_genesis().nodes[0];
     let stream = connect_tls(&node.client_address, &key, node.host_key, GRPC_PROTOCOL).await;

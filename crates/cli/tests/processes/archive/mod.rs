@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 
-use crate::support::{Invocation, Load, TestCluster, wait_until};
+use crate::support::{Invocation, Load, TestCluster, generate_lines, wait_until};
 
 const NODE: NodeId = NodeId(2);
 const FIRST_SEGMENT: &str = "log/0000000000.segment";
@@ -115,6 +115,7 @@ async fn check_archived_history(cluster: &mut TestCluster, url: &str) {
 #[tokio::test]
 async fn history_in_a_directory_serves_reads_receipts_catch_up_and_audits() {
     let mut cluster = TestCluster::create(4).await;
+    cluster.compresses_batches = false;
     let (_, url) = get_archive_directory(&cluster);
     check_archived_history(&mut cluster, &url).await;
 }
@@ -122,7 +123,6 @@ async fn history_in_a_directory_serves_reads_receipts_catch_up_and_audits() {
 #[tokio::test]
 async fn compressed_history_serves_reads_receipts_catch_up_and_audits() {
     let mut cluster = TestCluster::create(4).await;
-    cluster.compresses_batches = true;
     let (_, url) = get_archive_directory(&cluster);
     check_archived_history(&mut cluster, &url).await;
 }

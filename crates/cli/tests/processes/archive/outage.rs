@@ -111,7 +111,7 @@ async fn a_restored_node_that_has_joined_before_joins_again_without_the_archive(
         let metric = "nuvale_archive_evicted_files_total";
         let initial_count = cluster.read_metric(node_id, metric).await;
         wait_until("segments after the backup are evicted", async || {
-            cluster.append_lines(0, &("x".repeat(50_000) + "\n").repeat(3)).await;
+            cluster.append_lines(0, &generate_lines(50_000, 3)).await;
             cluster.read_metric(node_id, metric).await >= initial_count + 8.0
         })
         .await;

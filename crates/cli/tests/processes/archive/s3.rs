@@ -143,10 +143,10 @@ async fn a_removal_passes_although_the_samples_of_its_challenge_outlast_the_time
     // The removal needs this node's disk and the shared bucket.
     fs::remove_file(cluster.get_directory().get_settings_file(NodeId(0))).unwrap();
     cluster.start_and_wait().await;
-    cluster.append_lines(0, &format!("{}\n", "x".repeat(60_000)).repeat(64)).await;
+    cluster.append_lines(0, &generate_lines(60_000, 64)).await;
     // A restart replays no block of an ended epoch, so those are archived.
     cluster.change_configuration("--max-streams-per-member 9").await;
-    cluster.append_lines(0, &format!("{}\n", "y".repeat(60_000)).repeat(2)).await;
+    cluster.append_lines(0, &generate_lines(60_000, 2)).await;
     for node_id in cluster.list_nodes().into_iter().skip(1) {
         wait_for_metric(&cluster, node_id, "stored_bytes", 3e6).await;
         wait_until("the entries are evicted", async || {

@@ -85,7 +85,7 @@ async fn an_upload_has_checksums_repeats_only_a_failed_part_and_is_aborted_if_it
         .await
         .expect_exit_code(0);
     cluster.start_and_wait().await;
-    cluster.append_lines(3, &("x".repeat(60_000) + "\n").repeat(160)).await;
+    cluster.append_lines(3, &generate_lines(60_000, 160)).await;
     let load = Load::start(&cluster).await;
     wait_for_metric(&cluster, NODE, "evicted_files_total", 1.0).await;
     load.finish().await;

@@ -14,7 +14,7 @@ use nuvale_types::fixtures::{build_committee_with_version, derive_host_key};
 use nuvale_types::{Block, Committee, Domain, FormatVersion, LedgerId, NodeId, SigningKey};
 
 use super::disaster::{destroy_site, format_export, format_removals, install_plan};
-use crate::support::{Invocation, Load, TestCluster, wait_until};
+use crate::support::{Invocation, Load, TestCluster, generate_lines, wait_until};
 
 /// The signed part of a report, as `docs/reference/formats.md` specifies it.
 type Content = (u8, LedgerId, NodeId, Vec<u8>, Vec<Arc<Block>>, Vec<Arc<FullBlock>>);
@@ -110,8 +110,7 @@ async fn a_dispute_over_stream_heads_ends_once_the_survivors_catch_up() {
     cluster.append_lines(0, "on all nodes").await;
     cluster.stop_nodes(&[2, 3].map(NodeId)).await.unwrap();
     // A report has at most 64 MiB of committed blocks.
-    let line = "x".repeat(60_000) + "\n";
-    let size = 1 + cluster.append_lines(0, &line.repeat(1200)).await.len() as u64;
+    let size = 1 + cluster.append_lines(0, &generate_lines(60_000, 1200)).await.len() as u64;
     let (survivor_ids, genesis) =
         ([0, 1, 2, 3].map(NodeId), Committee::from_genesis(cluster.get_genesis().clone()).unwrap());
     let stop_and_plan = async |cluster: &mut TestCluster| {

@@ -16,7 +16,7 @@ use super::disaster::{destroy_site, format_export, generate_replacements, instal
 use super::false_reports::write_report;
 use super::lost_state::check_export;
 use crate::faults::recorded_load::{LoadShape, format_workload, get_committed_size};
-use crate::support::{Load, TIMEOUT, TestCluster, get_numbers, wait_until};
+use crate::support::{Load, TIMEOUT, TestCluster, generate_lines, get_numbers, wait_until};
 
 /// `Load` leaves this member idle.
 const OLD_MEMBER: u32 = 3;
@@ -39,8 +39,8 @@ fn write_settings(cluster: &TestCluster, node_id: NodeId, backfill: Backfill) {
 
 async fn start_filled_cluster(node_count: u16) -> (TestCluster, Vec<Value>) {
     let cluster = TestCluster::start(node_count).await;
-    let line = "x".repeat(OLD_ENTRY_BYTES) + "\n";
-    let receipts = cluster.append_lines(OLD_MEMBER, &line.repeat(OLD_ENTRY_COUNT)).await;
+    let receipts =
+        cluster.append_lines(OLD_MEMBER, &generate_lines(OLD_ENTRY_BYTES, OLD_ENTRY_COUNT)).await;
     (cluster, receipts)
 }
 

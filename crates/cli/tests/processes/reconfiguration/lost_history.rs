@@ -9,9 +9,11 @@ use nuvale_testkit::local_cluster::{StateBackup, StatePart};
 use nuvale_types::{Committee, NodeId};
 
 use super::disaster::{format_export, install_plan};
-use crate::support::{TIMEOUT, TestCluster, decode_payload, get_numbers, wait_until};
+use crate::support::{
+    TIMEOUT, TestCluster, decode_payload, generate_lines, get_numbers, wait_until,
+};
 
-const LOST_ENTRY_COUNT: usize = 1500;
+pub const LOST_ENTRY_COUNT: usize = 1500;
 const KEPT_PAYLOAD: &str = "after the lost entries";
 
 /// Nodes 0 and 1 survive while they still fetch their history. Nodes 4 and 5 are new.
@@ -58,7 +60,7 @@ pub async fn declare_loss(cluster: &mut TestCluster, node_ids: &[u16]) {
 }
 
 async fn install_plan_with_lost_history(cluster: &mut TestCluster) {
-    cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(LOST_ENTRY_COUNT)).await;
+    cluster.append_lines(0, &generate_lines(10_000, LOST_ENTRY_COUNT)).await;
     let survivor_ids = [0, 1].map(NodeId);
     for node_id in survivor_ids {
         cluster.kill_nodes(&[node_id]).unwrap();
@@ -266,7 +268,7 @@ async fn running_nodes_copy_the_lost_blocks_of_a_restored_log() {
 
 /// Appends 300 entries. Node 2 then joins with an empty disk, and fetches no history.
 async fn join_after_appends(cluster: &mut TestCluster) {
-    cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(300)).await;
+    cluster.append_lines(0, &generate_lines(10_000, 300)).await;
     cluster.kill_nodes(&[NodeId(2)]).unwrap();
     cluster.wipe_state(NodeId(2), &[StatePart::Data]).unwrap();
     let settings = "[join]\nmin_lag_entries = 100\nhistory_bytes_per_second = 1";
@@ -278,7 +280,7 @@ async fn join_after_appends(cluster: &mut TestCluster) {
 async fn back_up_joined_log(cluster: &mut TestCluster, size: u64) -> StateBackup {
     join_after_appends(cluster).await;
     cluster.append_lines(0, "short enough for a verification at any rate").await;
-    cluster.append_lines(0, &(("x".repeat(60_000) + "\n").repeat(10) + &"x\n".repeat(289))).await;
+    cluster.append_lines(0, &(generate_lines(60_000, 10) + &"x\n".repeat(289))).await;
     wait_until("node 2 has committed the entries", async || {
         let status = cluster.invoke_as_operator("status --json").run().await.parse_lines();
         status[0]["nodes"][2]["committed_size"] == size
@@ -435,7 +437,7 @@ async fn a_node_that_restarts_during_a_removal_is_compared_with_the_holder_of_lo
 /// Returns once all nodes have copied a backup that has only the first lost blocks. Node 5 is then killed.
 async fn restore_partial_backup() -> TestCluster {
     let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(2));
-    cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(300)).await;
+    cluster.append_lines(0, &generate_lines(10_000, 300)).await;
     let read = "read --node 2 --count 0 --min-size 300 --timeout 60s";
     cluster.invoke_as_auditor(read).read_json().await;
     cluster.stop_nodes(&[node_id]).await.unwrap();
@@ -528,7 +530,7 @@ async fn restore_backup_without_empty_blocks() -> TestCluster {
         cluster.wait_until_active(TIMEOUT).await.unwrap();
     };
     for _ in 0..12 {
-        cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(100)).await;
+        cluster.append_lines(0, &generate_lines(10_000, 100)).await;
     }
     cluster
         .invoke_as_auditor("read --node 0 --count 0 --min-size 1200 --timeout 60s")
@@ -579,7 +581,7 @@ async fn a_backup_that_lacks_only_empty_blocks_completes_the_history() {
 #[tokio::test]
 async fn a_slow_transfer_after_a_recovery_adds_no_part() {
     let mut cluster = TestCluster::start(4).await;
-    cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(300)).await;
+    cluster.append_lines(0, &generate_lines(10_000, 300)).await;
     cluster.kill_nodes(&[NodeId(0)]).unwrap();
     cluster.wipe_state(NodeId(0), &[StatePart::Data]).unwrap();
     let settings = "[join]\nmin_lag_entries = 100\nhistory_bytes_per_second = 10000";

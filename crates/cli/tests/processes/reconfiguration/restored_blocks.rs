@@ -6,10 +6,10 @@ use std::os::unix::fs::FileExt;
 use nuvale_types::NodeId;
 
 use super::lost_history::{
-    declare_loss, install_later_lost_blocks, restore_later_lost_blocks, restore_lost_log,
-    start_lost_block_transfer, wait_for_complete_copies, wait_for_status,
+    LOST_ENTRY_COUNT, declare_loss, install_later_lost_blocks, restore_later_lost_blocks,
+    restore_lost_log, start_lost_block_transfer, wait_for_complete_copies, wait_for_status,
 };
-use crate::support::wait_until;
+use crate::support::{generate_text, wait_until};
 
 const HOLDER_ID: NodeId = NodeId(4);
 const PEER_IDS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(5)];
@@ -38,7 +38,8 @@ async fn a_holder_of_restored_blocks_is_neither_wiped_nor_removed_after_a_transi
     cluster.prepare_change("--replace 4=6").await;
     let segment_path = cluster.resolve_path("nodes/4/data/log/0000000000.segment");
     let bytes = fs::read(&segment_path).unwrap();
-    let offset = memchr::memmem::rfind(&bytes, &[b'x'; 1000]).unwrap() - 100_000;
+    let last_payload = generate_text(LOST_ENTRY_COUNT - 1, 10_000);
+    let offset = memchr::memmem::rfind(&bytes, last_payload.as_bytes()).unwrap() - 100_000;
     let segment_file = File::options().write(true).open(segment_path).unwrap();
     segment_file.write_all_at(&vec![0; 50_000], offset as u64).unwrap();
     cluster.invoke_as_operator("status --verify --node 4 --timeout 5s").run().await;

@@ -60,9 +60,7 @@ impl TestCluster {
 
     pub async fn create_from(specification: ClusterSpecification) -> Self {
         let permit = acquire_permits(specification.node_count).await;
-        let mut cluster = LocalCluster::create_temporary(EXECUTABLE, specification).unwrap();
-        // Tests fill segments, disks and links with repeated bytes, and search logs for their payloads.
-        cluster.compresses_batches = false;
+        let cluster = LocalCluster::create_temporary(EXECUTABLE, specification).unwrap();
         Self { cluster, client_executable: EXECUTABLE.into(), _permit: permit }
     }
 

@@ -1,12 +1,14 @@
 mod cluster;
 mod invocation;
 mod load;
+mod text;
 
 use std::time::Duration;
 
 pub use cluster::{TestCluster, acquire_cluster_permit};
 pub use invocation::{EXECUTABLE, Invocation, Outcome, decode_payload, get_numbers};
 pub use load::Load;
+pub use text::{generate_lines, generate_text};
 
 /// Bounds every wait. It only turns a hang into a failure, so it is far above any expected duration.
 pub const TIMEOUT: Duration = Duration::from_secs(90);
