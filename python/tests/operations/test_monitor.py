@@ -1,5 +1,6 @@
 import base64
 import json
+import os
 import re
 import signal
 
@@ -13,7 +14,8 @@ METRIC_NAME = re.compile(r"\b(?:nuvale|process)_\w+")
 
 
 def test_metrics_follow_the_ledger(cluster):
-    cluster.create_client(pinned_node=1).open_stream().append_many([b"x" * 1000] * 500)
+    payloads = [os.urandom(1000) for _ in range(500)]
+    cluster.create_client(pinned_node=1).open_stream().append_many(payloads)
     wait_until(lambda: cluster.get_status(1)["committed_size"] == 500, "node 1 has every entry")
     wait_until(lambda: cluster.get_metrics(1)["nuvale_log_bytes",] > 500_000, "the log is durable")
     metrics = cluster.get_metrics(1)
