@@ -1,5 +1,6 @@
 """The verifier accepts the ledger's envelopes and statements, and no altered or incomplete copy."""
 
+import base64
 import json
 from collections.abc import Iterator
 from datetime import UTC, datetime
@@ -46,6 +47,19 @@ def test_only_the_original_envelope_verifies(cli: Cli) -> None:
             receipt | {"envelope": receipt["envelope"] | {"reference": reference.lower()}}
         )
     assert verify_file(verifier, cli.fetch_lines("auditor.key", "read")).hash_only_count == 0
+
+
+def test_an_envelope_cannot_be_hidden_in_the_payload(cli: Cli) -> None:
+    receipt = append_payment(cli, 6, "--to=1", "--reference=R")
+    position = json.loads(receipt)["position"]
+    read_lines = cli.fetch_lines("auditor.key", "read", "--from", position, "--count=1")
+    for first_line, *other_lines in [[receipt], read_lines]:
+        entry = json.loads(first_line)
+        stored = bytes.fromhex(entry.pop("envelope")["marker"]) + b"\1\1\0\0\0\0\1Rpayment"
+        entry["payload_base64"] = base64.b64encode(stored).decode()
+        lines = [json.dumps(entry).encode(), *other_lines]
+        with pytest.raises(InvalidError, match="includes the entry's envelope"):
+            verify_file(load_verifier(get_cluster_file(cli)), lines)
 
 
 def test_only_a_complete_statement_verifies(cli: Cli) -> None:

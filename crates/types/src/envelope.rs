@@ -286,16 +286,21 @@ impl EnvelopeFormat {
         entry
     }
 
-    /// Checks that a document shows an envelope only where [`Self::split_envelope`] finds one.
+    /// Checks that a document shows an envelope exactly where [`Self::split_envelope`] finds one.
     pub fn check_entry(&self, position: Position, entry: &Entry) -> Result<(), VerifyError> {
-        let is_valid = entry.envelope.as_ref().is_none_or(|envelope| {
+        let is_shown_correctly = |envelope: &EncodedEnvelope| {
             envelope.get_marker() == self.marker
                 && position.0 >= self.start
                 && !entry.payload.is_empty()
-        });
-        is_valid.then_some(()).ok_or_else(|| {
-            VerifyError::Malformed(format!("the entry at position {position} has no `envelope`"))
-        })
+        };
+        let cause = match &entry.envelope {
+            Some(envelope) if !is_shown_correctly(envelope) => "has no `envelope`",
+            None if self.parse_entry(position, &entry.payload).is_some() => {
+                "has its envelope in `payload_base64`, expected in `envelope`"
+            }
+            _ => return Ok(()),
+        };
+        Err(VerifyError::Malformed(format!("the entry at position {position} {cause}")))
     }
 }
 
@@ -342,7 +347,10 @@ mod tests {
         for (format, position) in [(FORMAT, Position(9)), (other_ledger, Position(10))] {
             assert_eq!(format.split_envelope(position, whole.clone()), whole);
             format.check_entry(position, &split).unwrap_err();
+            format.check_entry(position, &whole).unwrap();
         }
+        FORMAT.check_entry(Position(10), &split).unwrap();
+        FORMAT.check_entry(Position(10), &whole).unwrap_err();
         assert_eq!(FORMAT.check_plain_payload(&whole.payload), Err(EnvelopeError::ReservedPrefix));
         assert_eq!(other_ledger.check_plain_payload(&whole.payload), Ok(()));
     }

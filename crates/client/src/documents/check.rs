@@ -63,13 +63,12 @@ pub(super) fn check_documents(
             enveloped_entry.map_or(Ok(()), |entry| format.check_entry(position, &entry))?;
             Ok(Checked::Leaf { position, leaf_hash, content })
         }
-        Claim::Certified { certificate, mut claim } => {
+        Claim::Certified { certificate, claim } => {
             let certificate = (certificates[certificate].as_ref())
                 .map_err(|error| describe_error(error, "certificate", epochs))?;
             verify_claim(&claim, certificate)?;
-            if let TreeClaim::Inclusion { position, entry, .. } = &mut claim {
+            if let TreeClaim::Inclusion { position, entry, .. } = &claim {
                 entry.iter().try_for_each(|entry| format.check_entry(*position, entry))?;
-                *entry = entry.take().map(|entry| format.split_envelope(*position, entry));
             }
             Ok(Checked::Certified { certificate: certificate.clone(), claim })
         }

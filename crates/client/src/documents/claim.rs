@@ -4,6 +4,7 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use nuvale_api::files::json::parse_json;
 use nuvale_types::encoding::base64_bytes;
+use nuvale_types::envelope::ENVELOPE_PREFIX;
 use nuvale_types::envelope::EncodedEnvelope;
 use nuvale_types::merkle::RangeProof;
 use nuvale_types::{
@@ -32,7 +33,7 @@ pub(super) enum Claim<'text> {
         position: Position,
         leaf_hash: Digest,
         content: LeafContent,
-        /// Present if it has an envelope, which needs a check against the epochs.
+        /// Present if it may have an envelope, which needs a check against the epochs.
         enveloped_entry: Option<Box<Entry>>,
     },
     Certified {
@@ -170,7 +171,9 @@ impl<'text> Fields<'text> {
             let stream = StreamKey { member_id: entry.member_id, stream_id: entry.stream_id };
             let content = LeafContent::Entry { stream, sequence: entry.sequence };
             let leaf_hash = entry.compute_leaf_hash();
-            enveloped_entry = entry.envelope.is_some().then(|| entry.into());
+            let may_have_envelope =
+                entry.envelope.is_some() || entry.payload.starts_with(ENVELOPE_PREFIX);
+            enveloped_entry = may_have_envelope.then(|| entry.into());
             (content, Some(leaf_hash))
         } else {
             (LeafContent::Absent, None)
