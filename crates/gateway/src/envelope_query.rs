@@ -2,6 +2,7 @@
 
 use axum::extract::Request;
 use nuvale_client::Envelope;
+use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 
 use crate::error::{ApiError, ErrorCode};
@@ -25,6 +26,15 @@ impl EnvelopeQuery {
         })?;
         Ok(Envelope { recipients, idempotency_key: None, reference: self.reference })
     }
+}
+
+/// [`axum::extract::Query`] replaces invalid UTF-8 with U+FFFD, so distinct references would become equal.
+pub async fn require_utf8_query(request: Request) -> Result<Request, ApiError> {
+    if percent_decode_str(request.uri().query().unwrap_or_default()).decode_utf8().is_ok() {
+        return Ok(request);
+    }
+    let error = ErrorCode::InvalidRequest.with_message("the query must be percent-encoded UTF-8");
+    Err(if request.method().is_safe() { error } else { error.with_append_outcome(0) })
 }
 
 /// For a route that would not honor the header, whose sender relies on it.

@@ -18,6 +18,7 @@ use crate::body::MEMORY_BUDGET_BYTES;
 use crate::budget::{Budget, Reservation};
 use crate::certificate::ServedCertificate;
 use crate::connection::ConnectionState;
+use crate::envelope_query::require_utf8_query;
 use crate::error::{ApiError, ErrorCode};
 use crate::metrics::{Metrics, get_metrics};
 use crate::readiness::{Readiness, check_readiness};
@@ -113,6 +114,7 @@ pub fn build_router(gateway: Arc<Gateway>) -> Router {
         )
         .route("/v1/cutoff", get(reads::get_cutoff))
         .route("/v1/epochs", get(reads::get_epochs))
+        .route_layer(map_request(require_utf8_query))
         .route("/v1/verify", post(verification::verify_documents))
         .route("/v1/openapi.json", get(description))
         .route("/metrics", get(get_metrics))

@@ -66,15 +66,25 @@ def test_two_gateways_append_each_key_once(shared_cluster, gateway, recipient):
         ("POST", "/entries?to=9", "k"),
         ("POST", "/entries?to=one", "k"),
         ("POST", "/entries?recipient=1", "k"),
+        ("POST", "/entries?reference=M%FCller", "k"),
         ("POST", "/records", None),
         ("PUT", "/streams/77/entries/0", "k"),
         ("PUT", "/streams/77/entries/0?to=9", None),
         ("PUT", "/streams/77/entries/0?too=1", None),
+        ("PUT", "/streams/77/entries/0?reference=M%FCller", None),
     ],
 )
 def test_an_invalid_envelope_is_rejected(gateway, method, path, key):
     response = gateway.send_request(method, path, b"a", {"Idempotency-Key": key} if key else {})
     assert response.parse_error() == (400, "invalid_request", "rejected")
+
+
+def test_a_lookup_needs_a_reference_in_utf8(gateway: Gateway) -> None:
+    position, _ = post_entry(gateway, str(uuid.uuid4()), b"a", "reference=M%EF%BF%BDller")
+    assert gateway.send_request("GET", "/find?reference=M%EF%BF%BDller").parse_positions() == [
+        position
+    ]
+    assert gateway.send_request("GET", "/find?reference=M%FCller").status == 400
 
 
 def test_records_are_checked_before_any_is_appended(gateway):
