@@ -3,6 +3,7 @@
 mod append;
 mod audit;
 mod backpressure;
+mod colluding_nodes;
 mod cutoff;
 mod envelopes;
 mod epoch_file;
