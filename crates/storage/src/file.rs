@@ -221,8 +221,16 @@ pub(crate) fn write_atomically(path: &Path, bytes: &[u8]) -> Result<(), StorageE
 
 /// Makes the next read of the clean pages of `file` reach the device. A failure only leaves them cached.
 pub(crate) fn discard_cached_pages(file: &File) {
+    discard_cached_range(file, 0..0);
+}
+
+/// Like [`discard_cached_pages`]. An empty range reaches to the end of the file.
+pub(crate) fn discard_cached_range(file: &File, bytes: std::ops::Range<u64>) {
     #[cfg(target_os = "linux")]
-    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();
+    {
+        let length = std::num::NonZeroU64::new(bytes.end - bytes.start);
+        rustix::fs::fadvise(file, bytes.start, length, rustix::fs::Advice::DontNeed).ok();
+    }
 }
 
 /// Writes `path` again unless the disk has `expected_bytes` there. Returns whether it was damaged.

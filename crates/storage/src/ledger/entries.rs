@@ -14,12 +14,13 @@ use super::{Ledger, LedgerReader, check_positions};
 use crate::StorageError;
 use crate::index::{Count, POSITION_STRIDE, SubmissionRow, TableId};
 use crate::layout::LogPart;
+use crate::log::MAX_READ_GAP_BYTES;
 
 /// A page of a stream has about this many archived submissions, each of which takes three requests.
 const MAX_ARCHIVED_SUBMISSIONS: u64 = 16;
 /// What a leaf counts against `max_bytes`, besides its payload.
 const LEAF_BYTES: usize = size_of::<Digest>();
-const LEAF_HASHES: TableId = TableId::Tree { level: 0 };
+pub(super) const LEAF_HASHES: TableId = TableId::Tree { level: 0 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Leaf {
@@ -116,8 +117,8 @@ impl LedgerReader<'_> {
         let hashes: Vec<Digest> = self.read_rows(LEAF_HASHES, start..end)?;
         let mut leaves: Vec<_> = hashes.iter().copied().map(Leaf::Hash).collect();
         let mut budget = ByteBudget::new(max_bytes);
-        let get_leaf_hash = |position| Ok(hashes[(position - start) as usize]);
-        self.visit_entries(&selections, get_leaf_hash, |position, entry| {
+        let get_leaf_hash = |position| Ok(Some(hashes[(position - start) as usize]));
+        self.visit_entries(&selections, MAX_READ_GAP_BYTES, get_leaf_hash, |position, entry| {
             let does_fit = budget.try_spend(get_entry_cost_bytes(&entry));
             match does_fit {
                 true => leaves[(position - start) as usize] = Leaf::Entry(entry),
@@ -213,9 +214,9 @@ impl LedgerReader<'_> {
                 let selection = remaining.next().expect("each position is in a selection");
                 hashes = self.read_rows(LEAF_HASHES, selection.positions.clone())?.into_iter();
             }
-            Ok(hashes.next().expect("no selection is empty"))
+            Ok(Some(hashes.next().expect("no selection is empty")))
         };
-        self.visit_entries(selections, get_leaf_hash, |position, entry| {
+        self.visit_entries(selections, MAX_READ_GAP_BYTES, get_leaf_hash, |position, entry| {
             let does_fit = budget.try_spend(get_entry_cost_bytes(&entry));
             entries.extend(does_fit.then_some((Position(position), entry)));
             does_fit

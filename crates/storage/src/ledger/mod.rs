@@ -29,6 +29,7 @@ mod recent_batches;
 mod repair;
 mod repairer;
 mod replacement;
+mod scattered_entries;
 mod scrubber;
 mod splitter;
 mod status;

@@ -12,7 +12,6 @@ use nuvale_types::{Digest, Entry, Submission, SubmissionHeader};
 use super::LedgerReader;
 use crate::file_id::FileId;
 use crate::index::{EntryEnd, MIN_INDEXED_SUBMISSION_BYTES, SubmissionRow, TableId};
-use crate::log::MAX_READ_GAP_BYTES;
 use crate::{Extent, LogOffset, StorageError};
 
 /// A cancelled read stops after at most this much, and holds no more in memory at a time.
@@ -55,12 +54,13 @@ impl GroupCache {
 
 impl LedgerReader<'_> {
     /// Calls `accept` with each selected entry in order, until it returns false. `get_leaf_hash`
-    /// takes a position. The leaf hash covers every field of an entry, so the record's checksum
-    /// is not needed.
+    /// takes a position, and returns `None` to skip it. The leaf hash covers every field of an entry, so the
+    /// record's checksum is not needed. One read of the disk spans gaps of up to `max_gap_bytes`.
     pub(super) fn visit_entries(
         self,
         selections: &[Selection],
-        mut get_leaf_hash: impl FnMut(u64) -> Result<Digest, StorageError>,
+        max_gap_bytes: usize,
+        mut get_leaf_hash: impl FnMut(u64) -> Result<Option<Digest>, StorageError>,
         mut accept: impl FnMut(u64, Entry) -> bool,
     ) -> Result<(), StorageError> {
         let locations = selections.iter().map(|selection| self.locate_entries(selection));
@@ -68,7 +68,8 @@ impl LedgerReader<'_> {
         let extents: Vec<_> = (locations.iter().filter(|location| !location.needs_chunks))
             .flat_map(|location| location.header.into_iter().chain([location.entries]))
             .collect();
-        let mut contents = ExtentReader { reader: self, extents: &extents, window: None };
+        let mut contents =
+            ExtentReader { reader: self, extents: &extents, max_gap_bytes, window: None };
         let mut groups = GroupCache::default();
         for (Selection { row, positions }, location) in selections.iter().zip(locations) {
             let mut read_extent = |extent| match location.needs_chunks {
@@ -77,12 +78,12 @@ impl LedgerReader<'_> {
             };
             let header = location.header.map(&mut read_extent).transpose()?;
             let bytes = read_extent(location.entries)?;
-            let first_sequence = row.first_sequence.0 + (positions.start - row.first_position.0);
-            let mut entries =
-                decode_entries(header, &bytes, location.skipped_count, first_sequence);
+            let mut decoded = decode_payloads(header, &bytes, location.skipped_count);
             for position in positions.clone() {
-                let leaf_hash = get_leaf_hash(position)?;
-                let entry = entries.as_mut().and_then(Iterator::next);
+                let next = decoded.as_mut().and_then(|(header, it)| Some((&*header, it.next()?)));
+                let Some(leaf_hash) = get_leaf_hash(position)? else { continue };
+                let sequence = row.first_sequence.0 + (position - row.first_position.0);
+                let entry = next.map(|(header, payload)| build_entry(header, sequence, payload));
                 let Some(entry) = entry.filter(|entry| entry.compute_leaf_hash() == leaf_hash)
                 else {
                     // The search for the block may read the disk.
@@ -135,7 +136,7 @@ impl LedgerReader<'_> {
             let [start, end] = [range.start, range.end].map(|it| it.min(group.length as usize));
             let extents =
                 &[Extent { offset: group.offset.advance(start), length: (end - start) as u32 }];
-            ExtentReader { reader: self, extents, window: None }.read_next()
+            ExtentReader { reader: self, extents, max_gap_bytes: 0, window: None }.read_next()
         };
         let header_bytes = read_range(0..MAX_GROUP_HEADER_BYTES)?;
         let Ok(header) = GroupHeader::decode(&header_bytes) else { return Ok(None) };
@@ -150,30 +151,31 @@ impl LedgerReader<'_> {
     }
 }
 
-/// Returns `None`, or ends early, if the bytes are malformed. Each payload is a copy, because a
-/// slice would keep the whole read in memory for as long as the response waits.
-fn decode_entries(
+/// Returns `None`, or ends early, if the bytes are malformed.
+fn decode_payloads(
     header: Option<Bytes>,
     bytes: &[u8],
     skipped_count: usize,
-    first_sequence: u64,
-) -> Option<impl Iterator<Item = Entry>> {
+) -> Option<(SubmissionHeader, impl Iterator<Item = &[u8]>)> {
     let (mut header, mut remaining) = match &header {
         Some(header) => (&header[..], bytes),
         None => bytes.split_at_checked(Submission::FIXED_BYTES)?,
     };
-    let SubmissionHeader { stream, salt, .. } = decode_prefix(&mut header).ok()?;
+    let header = decode_prefix(&mut header).ok()?;
     let payloads = std::iter::from_fn(move || Submission::split_payload(&mut remaining).ok());
-    Some((first_sequence..).zip(payloads.skip(skipped_count)).map(move |(sequence, payload)| {
-        Entry {
-            member_id: stream.member_id,
-            stream_id: stream.stream_id,
-            sequence,
-            salt: salt.derive_entry_salt(sequence),
-            envelope: None,
-            payload: Bytes::copy_from_slice(payload),
-        }
-    }))
+    Some((header, payloads.skip(skipped_count)))
+}
+
+/// The payload is a copy, because a slice would keep the whole read in memory for as long as the response waits.
+fn build_entry(header: &SubmissionHeader, sequence: u64, payload: &[u8]) -> Entry {
+    Entry {
+        member_id: header.stream.member_id,
+        stream_id: header.stream.stream_id,
+        sequence,
+        salt: header.salt.derive_entry_salt(sequence),
+        envelope: None,
+        payload: Bytes::copy_from_slice(payload),
+    }
 }
 
 /// Returns the bytes of one extent after another, and holds one read of the disk at a time.
@@ -181,6 +183,7 @@ struct ExtentReader<'read> {
     reader: LedgerReader<'read>,
     /// In ascending order.
     extents: &'read [Extent],
+    max_gap_bytes: usize,
     /// The last read of the disk.
     window: Option<(Extent, Bytes)>,
 }
@@ -204,7 +207,7 @@ impl ExtentReader<'_> {
     fn merge_following(&self, mut window: Extent) -> Extent {
         let is_evicted = self.reader.ledger.is_evicted(window.offset);
         for next in self.extents {
-            let is_near = is_evicted || next.offset <= window.get_end().advance(MAX_READ_GAP_BYTES);
+            let is_near = is_evicted || next.offset <= window.get_end().advance(self.max_gap_bytes);
             if !is_near || next.get_end() > window.offset.advance(MAX_MERGED_READ_BYTES) {
                 break;
             }

@@ -150,6 +150,7 @@ fn scrub_local_files(
     {
         let scrubber = Scrubber { ledger };
         scrubber.check_retained_files()?;
+        total_bytes += ledger.envelopes.count_run_bytes();
         for file in scrubber.skip_failure(scrubber.list_files())?.unwrap_or_default() {
             total_bytes += ledger.tiers().find_local_bytes(file).ok().flatten().unwrap_or(0);
             files.push((ledger, file));
@@ -159,14 +160,19 @@ fn scrub_local_files(
     let mut pacer = Pacer::new(rate, Instant::now());
     // A node reports the sum of its stores' rates, and the lowest of their progress ratios.
     stores[0].status.lock().scrub_bytes_per_second = rate;
+    let mut limit_rate = |ledger: &Ledger, byte_count: usize| {
+        let duration = pacer.record_read(byte_count, Instant::now());
+        ledger.status.lock().scrubbed_bytes_total += byte_count as u64;
+        let progress = compute_progress(&pacer, total_bytes);
+        stores.iter().for_each(|store| store.status.lock().scrub_progress = progress);
+        duration.map_or(Ok(()), |duration| stop.sleep(duration))
+    };
     for (ledger, file) in files.into_iter().filter(|(it, file)| !it.tiers().is_evicted(*file)) {
-        let result = ledger.check_file(file, &mut |bytes| {
-            let duration = pacer.record_read(bytes.len(), Instant::now());
-            ledger.status.lock().scrubbed_bytes_total += bytes.len() as u64;
-            let progress = compute_progress(&pacer, total_bytes);
-            stores.iter().for_each(|store| store.status.lock().scrub_progress = progress);
-            duration.map_or(Ok(()), |duration| stop.sleep(duration))
-        });
+        let result = ledger.check_file(file, &mut |bytes| limit_rate(ledger, bytes.len()));
+        Scrubber { ledger }.skip_failure(result)?;
+    }
+    for ledger in stores {
+        let result = ledger.envelopes.scrub_runs(|byte_count| limit_rate(ledger, byte_count));
         Scrubber { ledger }.skip_failure(result)?;
     }
     for mut status in stores.iter().map(|store| store.status.lock()) {

@@ -173,6 +173,20 @@ fn damage_to_any_page_of_a_run_is_refused_and_then_repaired() {
 }
 
 #[test]
+fn the_scrubber_finds_damage_that_no_search_reads() {
+    let (directory, history) = (tempfile::tempdir().unwrap(), build_history(3));
+    let scrub_pause = Duration::from_millis(10);
+    let options =
+        StorageOptions { scrub_bytes_per_second: None, scrub_pause, ..build_flushing_options() };
+    let mut node = TestNode::open(directory.path(), options);
+    commit_with_runs(&mut node, &history, directory.path());
+    let path = &list_run_files(directory.path())[3];
+    let intact = fs::read(path).unwrap();
+    flip_bit(path, 8192 + 40);
+    wait_until("the run is derived again", || fs::read(path).is_ok_and(|bytes| bytes == intact));
+}
+
+#[test]
 fn runs_of_another_history_are_discarded() {
     let common = build_history(2);
     let [(first, _), (second, history)] = [10..14, 21..26].map(|seeds| {

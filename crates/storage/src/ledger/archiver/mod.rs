@@ -270,7 +270,8 @@ impl Archiver {
             self.final_bounds = Some(std::mem::replace(&mut self.next_bounds, bounds.clone()));
         }
         let local_files = self.list_local_files(bounds)?;
-        let local_bytes = local_files.iter().map(|(_, bytes)| bytes).sum();
+        let local_bytes = local_files.iter().map(|(_, bytes)| bytes).sum::<u64>()
+            + self.ledger.envelopes.count_run_bytes();
         let (archived, mut backlog): (Vec<_>, Vec<_>) =
             local_files.into_iter().partition(|(file, _)| self.archive.contains(*file));
         backlog.retain(|(file, _)| self.is_final(*file, bounds));

@@ -16,7 +16,7 @@ use super::page::{self, CONTENT_BYTES, RunHeader};
 use super::posting::{Posting, Term};
 use crate::StorageError;
 use crate::error::IoContext;
-use crate::file::PAGE_BYTES;
+use crate::file::{PAGE_BYTES, discard_cached_range};
 
 /// By the ID of the run, and page number.
 pub(super) type PageCache = Cache<(u64, u64), Arc<[u8]>>;
@@ -98,6 +98,16 @@ impl Run {
             self.is_damaged.store(true, Ordering::Relaxed);
             StorageError::DamagedIndex { path: self.path.clone(), page: pages.start }
         })
+    }
+
+    /// Reads `pages` from the device, and leaves them out of the kernel's cache.
+    pub fn check_stored_pages(&self, pages: Range<u64>) -> Result<(), StorageError> {
+        let discard_pages = || {
+            let bytes = pages.start * PAGE_BYTES as u64..pages.end * PAGE_BYTES as u64;
+            File::open(&self.path).map(|file| discard_cached_range(&file, bytes)).ok();
+        };
+        discard_pages();
+        self.read_pages(pages.clone()).map(|_| discard_pages())
     }
 
     fn get_page(&self, source: PageSource, page: u64) -> Result<Arc<[u8]>, StorageError> {

@@ -9,7 +9,7 @@ use nuvale_types::{Entry, MemberId, Position};
 
 use super::posting::Term;
 use crate::StorageError;
-use crate::ledger::{Leaf, Ledger, LedgerReader, check_positions};
+use crate::ledger::{Ledger, LedgerReader, check_positions};
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
 /// A key counts for this many days after the UTC day of its entry's block time: one more than is promised.
@@ -20,8 +20,6 @@ const COUNT_STEP: usize = 1 << 16;
 const MAX_KEY_CANDIDATES: usize = 16;
 /// A page ends after this long, because each entry may cost reads of the disk or the archive.
 const MAX_PAGE_DURATION: Duration = Duration::from_millis(100);
-/// One read of the log returns about this much.
-const MAX_READ_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum EntrySelector {
@@ -84,12 +82,10 @@ impl LedgerReader<'_> {
     ) -> Result<Vec<u64>, StorageError> {
         let index = &self.ledger.envelopes;
         let Some(Position(start)) = index.get_format().find_start() else { return Ok(Vec::new()) };
-        index.find_positions(
-            terms,
-            positions.start.max(start)..positions.end,
-            max_count,
-            self.may_read_disk,
-        )
+        let (positions, mut found) = (positions.start.max(start)..positions.end, Vec::new());
+        let accept = |positions: &[u64]| found.extend(positions);
+        index.visit_positions(&[terms], positions, max_count, self.may_read_disk, accept)?;
+        Ok(found)
     }
 
     /// Calls `accept` with each entry at `positions`, which ascend, and its envelope, until it returns false.
@@ -99,23 +95,10 @@ impl LedgerReader<'_> {
         mut accept: impl FnMut(Position, &Entry, EnvelopeFields) -> bool,
     ) -> Result<(), StorageError> {
         let format = self.ledger.envelopes.get_format();
-        for run in positions.chunk_by(|left, right| left + 1 == *right) {
-            let mut unread = run[0]..run[0] + run.len() as u64;
-            while !unread.is_empty() {
-                let leaves = self.read_leaves(unread.clone(), MAX_READ_BYTES, |_, _| true)?;
-                for (leaf, position) in leaves.iter().zip(unread.by_ref().map(Position)) {
-                    let Leaf::Entry(entry) = leaf else {
-                        panic!("position {position} is no entry")
-                    };
-                    let parsed = format.parse_entry(position, &entry.payload);
-                    if !accept(position, entry, parsed.expect("an indexed entry has an envelope").0)
-                    {
-                        return Ok(());
-                    }
-                }
-            }
-        }
-        Ok(())
+        self.visit_scattered_entries(positions, |position, entry| {
+            let parsed = format.parse_entry(position, &entry.payload);
+            accept(position, &entry, parsed.expect("an indexed entry has an envelope").0)
+        })
     }
 
     /// Returns the first matching entries of `positions`, and the position up to which they are all. That is
@@ -188,13 +171,16 @@ impl LedgerReader<'_> {
     ) -> Result<Vec<Option<u64>>, StorageError> {
         check_positions(positions.clone(), self.ledger.index.read().size())?;
         let start = positions.start.max(self.ledger.key_window.start.load(Ordering::Relaxed));
+        let index = &self.ledger.envelopes;
+        let start = index.get_format().find_start().map_or(u64::MAX, |first| start.max(first.0));
+        let terms = Vec::from_iter(digests.iter().map(Term::from_key).map(|term| term..=term));
         let (mut candidates, mut truncated_keys) = (Vec::new(), Vec::new());
-        for term in digests.iter().map(Term::from_key) {
-            let found =
-                self.find_candidates(term..=term, start..positions.end, MAX_KEY_CANDIDATES)?;
+        let accept = |found: &[u64]| {
             truncated_keys.push(found.len() == MAX_KEY_CANDIDATES);
             candidates.extend(found);
-        }
+        };
+        let positions = start..positions.end;
+        index.visit_positions(&terms, positions, MAX_KEY_CANDIDATES, self.may_read_disk, accept)?;
         candidates.sort_unstable();
         candidates.dedup();
         let mut sequences = std::collections::BTreeMap::new();

@@ -11,11 +11,14 @@ use super::memtable::Memtable;
 use super::posting::Term;
 use super::run::{PageCache, PageSource, Run};
 use crate::StorageError;
+use crate::file::PAGE_BYTES;
+use crate::ledger::pacer::{BACKGROUND_READ_BYTES, Interruption};
 
 /// 32 MiB, which is the filters of 16 million keys. Further pages come from the kernel's cache or the disk.
 const CACHED_PAGE_COUNT: usize = 8_192;
 /// An active memtable of this many postings (64 MiB) is dropped, and later derived from the log.
 const MAX_POSTING_COUNT: usize = 1 << 21;
+const SCRUBBED_PAGE_COUNT: u64 = (BACKGROUND_READ_BYTES / PAGE_BYTES) as u64;
 
 /// The committed blocks with envelopes that no memtable has yet.
 struct Backlog {
@@ -114,17 +117,19 @@ impl EnvelopeIndex {
         drop(tables);
     }
 
-    /// The first `max_count` of `positions`, which are committed, that have one of `terms`, which are of one
-    /// group. Fails unless the index covers all of `positions`.
-    pub(super) fn find_positions(
+    /// For each of `searches`, whose terms are of one group, calls `accept` with the first `max_count` of `positions`
+    /// that have such a term. Fails unless the index covers all of `positions`, which are committed.
+    pub(super) fn visit_positions(
         &self,
-        terms: RangeInclusive<Term>,
+        searches: &[RangeInclusive<Term>],
         positions: Range<u64>,
         max_count: usize,
         may_read_disk: &(dyn Fn() -> bool + Sync),
-    ) -> Result<Vec<u64>, StorageError> {
+        mut accept: impl FnMut(&[u64]),
+    ) -> Result<(), StorageError> {
         if positions.is_empty() {
-            return Ok(Vec::new());
+            searches.iter().for_each(|_| accept(&[]));
+            return Ok(());
         }
         let mut tables = self.tables.read();
         if tables.active.positions.end < positions.end {
@@ -137,32 +142,69 @@ impl EnvelopeIndex {
         if tables.active.positions.end < positions.end || tables.gaps.iter().any(overlaps) {
             return Err(StorageError::IncompleteEnvelopeIndex);
         }
-        let memtables = tables.frozen.as_deref().into_iter().chain([&tables.active]);
-        let iter_matches =
-            |memtable| Memtable::iter_positions(memtable, terms.clone(), positions.clone());
+        let search_memtables = |terms: &RangeInclusive<Term>| {
+            let memtables = tables.frozen.as_deref().into_iter().chain([&tables.active]);
+            Vec::from_iter(
+                memtables.flat_map(|it| it.iter_positions(terms.clone(), positions.clone())),
+            )
+        };
         let (recent, runs) =
-            (Vec::from_iter(memtables.flat_map(iter_matches)), tables.runs.clone());
+            (Vec::from_iter(searches.iter().map(search_memtables)), tables.runs.clone());
         drop(tables);
 
         let (mut found, source) = (Vec::new(), PageSource { cache: &self.cache, may_read_disk });
         let first_index = runs.partition_point(|run| run.positions.end <= positions.start);
-        let mut scanned_end = positions.end;
-        for run in runs[first_index..].iter().take_while(|run| overlaps(&run.positions)) {
-            run.visit_positions(source, &terms, &positions, max_count, |position| {
-                found.push(position);
-                if found.len() > 2 * max_count {
-                    keep_lowest(&mut found, max_count);
+        for (terms, recent) in searches.iter().zip(recent) {
+            let mut scanned_end = positions.end;
+            for run in runs[first_index..].iter().take_while(|run| overlaps(&run.positions)) {
+                run.visit_positions(source, terms, &positions, max_count, |position| {
+                    found.push(position);
+                    if found.len() > 2 * max_count {
+                        keep_lowest(&mut found, max_count);
+                    }
+                })?;
+                keep_lowest(&mut found, max_count);
+                if found.len() == max_count {
+                    scanned_end = run.positions.end;
+                    break;
                 }
-            })?;
+            }
+            found.extend(recent.into_iter().filter(|position| *position < scanned_end));
             keep_lowest(&mut found, max_count);
-            if found.len() == max_count {
-                scanned_end = run.positions.end;
-                break;
+            accept(&found);
+            found.clear();
+        }
+        Ok(())
+    }
+
+    /// The length of the runs' files.
+    pub fn count_run_bytes(&self) -> u64 {
+        let runs = self.tables.read().runs.clone();
+        runs.iter().map(|run| run.header.page_count * PAGE_BYTES as u64).sum()
+    }
+
+    /// Reads every run, and calls `limit_rate` with the length of each read. A damaged run is derived again.
+    pub fn scrub_runs(
+        &self,
+        mut limit_rate: impl FnMut(usize) -> Result<(), Interruption>,
+    ) -> Result<(), Interruption> {
+        // A strong reference would keep the file of a merged run for the whole pass.
+        let runs = Vec::from_iter(self.tables.read().runs.iter().map(Arc::downgrade));
+        for weak_run in runs {
+            let mut start = 0;
+            while let Some(run) = weak_run.upgrade().filter(|run| start < run.header.page_count) {
+                let end = run.header.page_count.min(start + SCRUBBED_PAGE_COUNT);
+                let result = run.check_stored_pages(start..end);
+                drop(run);
+                match result {
+                    Err(StorageError::DamagedIndex { .. }) => break,
+                    result => result?,
+                }
+                limit_rate((end - start) as usize * PAGE_BYTES)?;
+                start = end;
             }
         }
-        found.extend(recent.into_iter().filter(|position| *position < scanned_end));
-        keep_lowest(&mut found, max_count);
-        Ok(found)
+        Ok(())
     }
 }
 
