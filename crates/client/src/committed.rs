@@ -17,6 +17,8 @@ pub(crate) struct StreamProof {
     pub tree: PartialTree,
     pub certificate: VerifiedCertificate,
     pub envelope_format: EnvelopeFormat,
+    /// Whether headers have shown that no certificate of the entries is much earlier.
+    pub is_timely: bool,
 }
 
 /// A verified acknowledgement. Cheap to clone.

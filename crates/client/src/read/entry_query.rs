@@ -11,6 +11,7 @@ use nuvale_types::{
 };
 
 use super::query::{PageRequest, Query, VerifiedPage};
+use super::receipt_times::verify_timeliness;
 use crate::client::Node;
 use crate::committed::StreamProof;
 use crate::{Client, CommittedEntry, Error, NodeError, TrustedCheckpoint};
@@ -179,7 +180,13 @@ impl Node {
                     result => result?,
                 };
             let leaves = members.iter().map(|entry| (entry.position.0, &entry.leaf_hash));
+            let is_timely = verify_timeliness(
+                &certificate.header,
+                &group.ancestor_headers,
+                members[0].position,
+            );
             let proof = verify_leaves(stream, leaves, &group.range_proof, certificate, format)?;
+            let proof = Arc::new(StreamProof { is_timely, ..proof });
             members.iter_mut().for_each(|entry| entry.proof = proof.clone());
         }
 
@@ -225,7 +232,7 @@ fn verify_runs(
         return Ok(Vec::new());
     }
     let hashes = leaves.iter().map(|(position, leaf_hash, _)| (*position, leaf_hash));
-    let proof = verify_leaves(stream, hashes, range_proof, certificate, envelope_format)?;
+    let proof = Arc::new(verify_leaves(stream, hashes, range_proof, certificate, envelope_format)?);
     let entries = leaves.into_iter().map(|(position, leaf_hash, entry)| CommittedEntry {
         position: Position(position),
         sequence: entry.sequence,
@@ -243,9 +250,9 @@ fn verify_leaves<'leaf>(
     range_proof: &[u8],
     certificate: VerifiedCertificate,
     envelope_format: EnvelopeFormat,
-) -> Result<Arc<StreamProof>, NodeError> {
+) -> Result<StreamProof, NodeError> {
     let runs = leaves.map(|(position, leaf_hash)| (position, std::slice::from_ref(leaf_hash)));
     let proof = RangeProof { hashes: decode_hashes(range_proof)? };
     let tree = proof.verify(Frontier::default(), runs, certificate.checkpoint())?;
-    Ok(Arc::new(StreamProof { stream, tree, certificate, envelope_format }))
+    Ok(StreamProof { stream, tree, certificate, envelope_format, is_timely: false })
 }

@@ -286,7 +286,11 @@ fn certify_entries(
         let runs = group.chunk_by(|left, right| left.next() == *right);
         let proof =
             reader.prove_range(0..size, runs.map(|run| run[0].0..run[0].0 + run.len() as u64))?;
+        // The parent of the first block may be in a gap of the history. The client then asks other nodes.
+        let ancestors =
+            reader.list_ancestor_headers(&certificate.header, group[0]).unwrap_or_default();
         groups.push(proto::CertifiedGroup {
+            ancestor_headers: ancestors.iter().map(|header| encode(header).into()).collect(),
             entry_count: entry_count as u32,
             certificate: encode(&certificate).into(),
             range_proof: encode_hashes(&proof.hashes),

@@ -14,6 +14,7 @@ use crate::{LogItem, RecordKind, StorageError};
 
 /// Entries whose blocks are of one view and at most this far apart share a certificate.
 const MAX_GROUP_DURATION_MS: u64 = 250;
+const MAX_ANCESTOR_COUNT: u64 = 8;
 /// A node adds a vote and a few batch digests to a block. The header is as long as four such shares.
 const PREFIX_BYTES_PER_NODE: u32 = 192;
 
@@ -61,6 +62,25 @@ impl LedgerReader<'_> {
             return Ok(CertifiedGroup { entry_count, size, certificate });
         }
         Ok(CertifiedGroup { entry_count, size: self.get_claimed_size(&certificate), certificate })
+    }
+
+    /// The committed headers below `header`, descending to the last one without `position`. Empty if they are many.
+    pub fn list_ancestor_headers(
+        self,
+        header: &Header,
+        Position(position): Position,
+    ) -> Result<Vec<Header>, StorageError> {
+        let mut following = self.iter_headers_from(position)?;
+        let first = following.next().expect("an entry has a block")?;
+        let distance = header.height.0.saturating_sub(first.height.0);
+        if first.epoch != header.epoch || first.height.0 == 1 || distance >= MAX_ANCESTOR_COUNT {
+            return Ok(Vec::new());
+        }
+        let parent = self.get_first_header(first.epoch, first.height.0 - 1..first.height.0);
+        let headers = [parent, Ok(first)].into_iter().chain(following).take(distance as usize + 1);
+        let mut headers = headers.collect::<Result<Vec<_>, _>>()?;
+        headers.reverse();
+        Ok(headers)
     }
 
     fn find_earliest_certificate(self, position: u64) -> Result<Arc<Certificate>, StorageError> {

@@ -192,7 +192,12 @@ impl MockLedger {
             let proof =
                 RangeProof::prove(&self.tree, 0..size, std::iter::once(position..position + 1));
             let range_proof = encode_hashes(&proof.unwrap().hashes);
-            proto::CertifiedGroup { entry_count: 1, certificate, range_proof }
+            proto::CertifiedGroup {
+                entry_count: 1,
+                certificate,
+                range_proof,
+                ancestor_headers: Vec::new(),
+            }
         };
         let groups = runs.iter().filter(|_| request.with_earliest_certificates).map(certify_run);
         proto::ReadStreamResponse {
