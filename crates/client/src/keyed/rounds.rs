@@ -18,6 +18,7 @@ use crate::{AppendError, Client, Error, Rejection, StreamOptions, StreamWriter};
 const MAX_ROUND_BYTES: usize = 4 << 20;
 /// After this many failed rounds in a row, a quorum states the head, so that no node can keep it outdated.
 const MAX_UNCONFIRMED_CONFLICTS: u32 = 3;
+const MIN_YIELD_DURATION: Duration = Duration::from_millis(1);
 /// The longest wait for another writer's turn.
 const MAX_YIELD_DURATION: Duration = Duration::from_millis(200);
 
@@ -30,6 +31,8 @@ pub(super) struct Rounds {
     /// The stream has at least this length. Absent before the first lookup.
     known_length: Option<u64>,
     conflict_count: u32,
+    /// How many committed rounds in a row have followed an entry of another writer.
+    shared_turn_count: u64,
     /// Until then, the next round waits for a commit of another writer.
     yield_end: Option<Instant>,
     failure: RoundFailure,
@@ -38,7 +41,17 @@ pub(super) struct Rounds {
 impl Rounds {
     pub fn new(client: Client, stream: StreamKey, failure: RoundFailure) -> Self {
         let (waiting, writer, known_length, conflict_count, yield_end) = Default::default();
-        Self { client, stream, waiting, writer, known_length, conflict_count, yield_end, failure }
+        Self {
+            client,
+            stream,
+            waiting,
+            writer,
+            known_length,
+            conflict_count,
+            shared_turn_count: 0,
+            yield_end,
+            failure,
+        }
     }
 
     /// Ends once all senders are dropped and every entry has its outcome.
@@ -92,6 +105,7 @@ impl Rounds {
             Ok(lookup) => lookup,
             Err(error) => return self.fail_requests(round, &error),
         };
+        let lookup_duration = started_at.elapsed();
         let has_other_writer = self.conflict_count > 0
             || self.known_length.is_some_and(|length| length < head.next_sequence);
         self.known_length = Some(head.next_sequence);
@@ -112,10 +126,16 @@ impl Rounds {
             tokio::spawn(resolve_repeats(self.client.clone(), self.stream, repeats));
         }
         self.requeue_requests(duplicates);
-        if !absent.is_empty() && self.append_after(head, absent).await && has_other_writer {
-            // Otherwise both writers would sign on the new head, and one of them in vain.
-            self.yield_end =
-                Some(Instant::now() + MAX_YIELD_DURATION.min(2 * started_at.elapsed()));
+        if !absent.is_empty() && self.append_after(head, absent).await {
+            self.shared_turn_count = if has_other_writer { self.shared_turn_count + 1 } else { 0 };
+            // Otherwise both writers would sign on the new head, and one of them in vain. A writer that has
+            // appeared once may have no further entry, so it gets only the time to submit first.
+            let duration = match self.shared_turn_count {
+                0 => return,
+                1 => MIN_YIELD_DURATION + lookup_duration,
+                _ => 2 * started_at.elapsed(),
+            };
+            self.yield_end = Some(Instant::now() + MAX_YIELD_DURATION.min(duration));
         }
     }
 
