@@ -132,12 +132,16 @@ class AsyncClient(BaseClient):
         return AsyncioIterator(self._client.read_inbox(from_position, member_id, False, *times))
 
     def follow_inbox(
-        self, from_position: int = 0, *, member_id: int | None = None, since: date | None = None
+        self,
+        from_position: int = 0,
+        *,
+        member_id: int | None = None,
+        since: date | None = None,
+        until: date | None = None,
     ) -> AsyncIterator[Receipt]:
         """See `Client.follow_inbox`."""
-        return AsyncioIterator(
-            self._client.read_inbox(from_position, member_id, True, convert_time(since), None)
-        )
+        times = convert_time(since), convert_time(until)
+        return AsyncioIterator(self._client.read_inbox(from_position, member_id, True, *times))
 
     def find_by_reference(
         self, reference: str, *, since: date | None = None, until: date | None = None

@@ -170,12 +170,16 @@ class Client(BaseClient):
         return BlockingIterator(self._client.read_inbox(from_position, member_id, False, *times))
 
     def follow_inbox(
-        self, from_position: int = 0, *, member_id: int | None = None, since: date | None = None
+        self,
+        from_position: int = 0,
+        *,
+        member_id: int | None = None,
+        since: date | None = None,
+        until: date | None = None,
     ) -> Iterator[Receipt]:
-        """Like `read_inbox`, and then waits for further entries, without end."""
-        return BlockingIterator(
-            self._client.read_inbox(from_position, member_id, True, convert_time(since), None)
-        )
+        """Like `read_inbox`, and then waits for further entries, until `until` if it is given."""
+        times = convert_time(since), convert_time(until)
+        return BlockingIterator(self._client.read_inbox(from_position, member_id, True, *times))
 
     def find_by_reference(
         self, reference: str, *, since: date | None = None, until: date | None = None

@@ -92,7 +92,7 @@ impl Client {
     ) -> PyResult<SelectedReceipts> {
         let (client, from) = (self.client.get()?.clone(), Position(from_position));
         let build_reader = move |member_id| match follow {
-            true => client.follow_inbox(member_id, from, since),
+            true => client.follow_inbox(member_id, from, TimeRange { since, until }),
             false => client.read_inbox(member_id, from, TimeRange { since, until }),
         };
         let source = match member_id {

@@ -42,6 +42,11 @@ pub fn classify_resource_limit(error: anyhow::Error) -> anyhow::Error {
     }
 }
 
+/// For a command whose exit code 1 is an answer, which no failure may imitate.
+pub fn classify_as_unknown(error: anyhow::Error) -> anyhow::Error {
+    if get_exit_code(&error) == 1 { UnavailableError(error).into() } else { error }
+}
+
 /// Prints the error of `outcome` with its causes, and returns the exit code.
 pub fn report_outcome(outcome: anyhow::Result<()>) -> u8 {
     let Err(error) = outcome else { return 0 };

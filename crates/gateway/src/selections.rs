@@ -14,7 +14,7 @@ use nuvale_types::{MemberId, Position, Receipt};
 use serde::Deserialize;
 
 use crate::connection::ConnectionState;
-use crate::error::{ApiError, ErrorCode};
+use crate::error::ApiError;
 use crate::reads::{build_range_header, build_time_range, format_in_chunks, stream_pages};
 use crate::responses::mark_list_with;
 use crate::routes::{Gateway, Parsed};
@@ -101,13 +101,9 @@ pub async fn read_inbox(
         let pages = mark_list_with(ListWriter::without_indexes(), parts);
         return Ok((header, stream_pages(&gateway, connection, pages).await?).into_response());
     }
-    if until.is_some() {
-        return Err(ErrorCode::InvalidRequest.with_message("an inbox takes either follow or until"));
-    }
     // A refusal gets its status, and the response starts while the inbox has no new entry.
     client.read_inbox(member_id, from, times).next_page(1).await?;
-    let parts =
-        format_selection(&gateway, client.follow_inbox(member_id, from, times.since), count);
+    let parts = format_selection(&gateway, client.follow_inbox(member_id, from, times), count);
     stream_pages(
         &gateway,
         connection,

@@ -3,9 +3,10 @@
 import asyncio
 import base64
 import json
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone
 from typing import Any
 
 import pytest
@@ -135,6 +136,23 @@ def test_an_asyncio_follower_gets_a_bulk_append(shared_cluster):
     asyncio.run(run())
 
 
+def test_a_follower_ends_with_exactly_the_entries_before_until(shared_cluster, client, stream_id):
+    writer, recipient = client.open_stream(stream_id), shared_cluster.create_client(2)
+    start, until = writer.append(b"first", to=[2]).position, get_time() + timedelta(seconds=3)
+    command = ["inbox", "--follow", "--from", start, "--until", until.isoformat()]
+    with ThreadPoolExecutor() as pool:
+        from_sdk = pool.submit(list_payloads, recipient.follow_inbox(start, until=until))
+        from_command = pool.submit(run_as_member, shared_cluster, 2, *command)
+        while not (from_sdk.done() and from_command.done()):
+            writer.append(create_label().encode(), to=[2])
+            time.sleep(0.01)
+    writer.append(b"late", to=[2])
+    expected = list_payloads(recipient.read_inbox(start, until=until))
+    assert expected[0] == b"first"
+    assert b"late" not in expected
+    assert from_sdk.result() == parse_payloads(from_command.result()) == expected
+
+
 def test_commands_append_once_and_find(shared_cluster, tmp_path):
     key, reference = create_label(), f'{{{create_label()} "é'
     append = [
@@ -177,6 +195,11 @@ def test_commands_append_once_and_find(shared_cluster, tmp_path):
         "".join(json.dumps(json.loads(it), indent=1) + "\n" for it in received.splitlines()),
     )
     run_as_member(shared_cluster, 3, "find", reference, expected_code=1, expected_error="no entry")
+
+    refused_key = tmp_path / "unregistered.key"
+    run_command(BINARY, "keygen", "member", "--id", 9, "--key", refused_key)
+    identity = ["--cluster", shared_cluster.cluster_file, "--key", refused_key]
+    run_command(BINARY, "find", reference, *identity, expected_code=3, expected_error="registered")
 
     records = [
         {"idempotency_key": create_label(), "recipients": [it], "payload_base64": "YQ=="}

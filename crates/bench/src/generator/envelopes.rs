@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use nuvale_client::{Client, Envelope, Error, MemberId, Position, Receipt};
+use nuvale_client::{Client, CommittedEntry, Envelope, Error, MemberId, Position, Receipt};
 use rand::RngExt;
 
 use super::recorder::SharedRecorder;
 use super::worker::RunContext;
-use crate::history::{Fingerprint, InboxPage, Record};
+use crate::history::{Fingerprint, InboxPage, Lookup, Record};
 use crate::workload::{Distribution, Envelopes};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -54,10 +54,25 @@ fn parse_scheduled_ns(receipt: &Receipt) -> Option<u64> {
     receipt.entry.get_envelope()?.reference?.split_once('-')?.1.parse().ok()
 }
 
+/// Searches for the reference of `entry`, which is acknowledged.
+pub async fn look_up_entry(client: Client, entry: CommittedEntry, recorder: SharedRecorder) {
+    let Some(reference) = entry.split_payload().0.and_then(|it| it.reference) else { return };
+    let mut reader = client.find_by_reference(reference, Default::default());
+    let mut lookup = Lookup { position: entry.position.0, found_positions: Vec::new() };
+    loop {
+        match reader.next_page(u64::MAX).await {
+            Ok(page) if page.is_empty() => break,
+            Ok(page) => lookup.found_positions.extend(page.iter().map(|it| it.position.0)),
+            Err(error) => return recorder.lock().record_failed_read(&error),
+        }
+    }
+    recorder.lock().push_record(Record::Lookup(lookup));
+}
+
 /// Follows the inbox from the client's checkpoint, until the client sees a fork or the task is dropped.
 pub async fn follow_inbox(client: Client, member_id: MemberId, recorder: SharedRecorder) {
     let mut from_position = client.get_highest_checkpoint().size;
-    let mut reader = client.follow_inbox(member_id, Position(from_position), None);
+    let mut reader = client.follow_inbox(member_id, Position(from_position), Default::default());
     loop {
         let receipts = match reader.next_page(u64::MAX).await {
             Ok(receipts) => receipts,

@@ -28,8 +28,8 @@ pub struct Arguments {
     /// The most receipts to print [default: all]
     #[arg(long, value_name = "N")]
     count: Option<u64>,
-    /// Wait for new entries, until --count is reached, or SIGINT or SIGTERM arrives
-    #[arg(long, conflicts_with = "until")]
+    /// Wait for new entries, until --count is reached, the range of --until is complete, or SIGINT or SIGTERM arrives
+    #[arg(long)]
     follow: bool,
     #[command(flatten)]
     times: TimeOptions,
@@ -39,13 +39,13 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { member, from, count, follow, times, client } = arguments;
-    let (times, mut session) = (times.get_range()?, Session::open(&client).await?);
+    let (times, mut session) = (times.get_range_to_follow(follow)?, Session::open(&client).await?);
     let member_id = match member {
         Some(member_id) => member_id,
         None => session.client.get_member_id().await.context("name a member with --member")?,
     };
     let mut reader = match follow {
-        true => session.client.follow_inbox(member_id, from, times.since),
+        true => session.client.follow_inbox(member_id, from, times),
         false => session.client.read_inbox(member_id, from, times),
     };
     if !follow {

@@ -10,6 +10,7 @@ use nuvale_types::limits::MAX_READ_LEAVES;
 use nuvale_types::{MemberId, Position, Receipt};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::position_search::PositionSearch;
 use super::query::PageRequest;
 use super::selection_query::SelectionQuery;
 use super::times::TimeRange;
@@ -31,15 +32,18 @@ impl Client {
         SelectionReader::new(self, Selector::RecipientId(member_id.0), from_position, times)
     }
 
-    /// Like [`Client::read_inbox`], and then waits for further entries, without an end.
+    /// Like [`Client::read_inbox`], and then waits for further entries, until the range of `times` is complete.
     pub fn follow_inbox(
         &self,
         member_id: MemberId,
         from_position: Position,
-        since: Option<SystemTime>,
+        times: TimeRange,
     ) -> SelectionReader {
-        let reader = self.read_inbox(member_id, from_position, TimeRange { since, until: None });
-        SelectionReader { is_following: true, ..reader }
+        let reader = self.read_inbox(member_id, from_position, times);
+        // Only a search by time tells which entries precede `until`.
+        let search = PositionSearch { times, start: from_position.0, is_following: true };
+        let search = times.until.map(|_| search);
+        SelectionReader { is_following: search.is_none(), search, ..reader }
     }
 
     /// Like [`Client::read_inbox`], for the entries with exactly `reference`. A member finds those that it has
@@ -55,7 +59,10 @@ pub struct SelectionReader {
     selector: Selector,
     from_position: Position,
     times: TimeRange,
+    /// Whether the last range has no end.
     is_following: bool,
+    /// Finds the ranges after `ranges`.
+    search: Option<PositionSearch>,
     /// What remains to be read. Absent before the first page.
     ranges: Option<VecDeque<Range<u64>>>,
     next_request_time: Option<Instant>,
@@ -70,6 +77,7 @@ impl SelectionReader {
             from_position,
             times,
             is_following: false,
+            search: None,
             ranges: None,
             next_request_time: None,
         }
@@ -94,6 +102,7 @@ impl SelectionReader {
         // The check of a page depends on the role.
         client.get_role().await?;
         let ranges = match (self.is_following, self.times.since) {
+            _ if self.search.is_some() => Vec::new(),
             (false, _) => client.find_positions(self.times).await?,
             (true, None) => Vec::from_iter(Some(0..u64::MAX)),
             (true, Some(since)) => {
@@ -109,10 +118,24 @@ impl SelectionReader {
     /// Returns up to `max_count` receipts, and none after the last. After an error or a cancellation, the next
     /// call continues at the same entry. A new reader continues from the last receipt's position plus 1.
     pub async fn next_page(&mut self, max_count: u64) -> Result<Vec<Receipt>, Error> {
-        let ranges = match self.ranges {
-            Some(ref mut ranges) => ranges,
-            None => self.ranges.insert(Box::pin(self.find_ranges()).await?),
-        };
+        if self.ranges.is_none() {
+            self.ranges = Some(Box::pin(self.find_ranges()).await?);
+        }
+        loop {
+            let receipts = self.read_found_ranges(max_count).await?;
+            let Some(search) = self.search.filter(|_| receipts.is_empty() && max_count > 0) else {
+                return Ok(receipts);
+            };
+            sleep(FOLLOW_INTERVAL).await;
+            let start = search.start.max(self.client.get_visible_start().0);
+            let search = PositionSearch { start, ..search };
+            let (ranges, later_search) = Box::pin(search.find_ranges(&self.client)).await?;
+            (self.ranges, self.search) = (Some(ranges.into()), later_search);
+        }
+    }
+
+    async fn read_found_ranges(&mut self, max_count: u64) -> Result<Vec<Receipt>, Error> {
+        let ranges = self.ranges.get_or_insert_default();
         let mut stalled_since = None;
         while let Some(range) = ranges.front_mut().filter(|_| max_count > 0) {
             if Range::is_empty(range) {

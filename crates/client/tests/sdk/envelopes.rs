@@ -59,7 +59,10 @@ async fn no_node_can_omit_or_substitute_an_entry() {
                     (client.read_inbox(MemberId(0), Position(0), TimeRange::default()), usize::MAX)
                 }
                 1 => (client.find_by_reference("even", TimeRange::default()), usize::MAX),
-                _ => (client.follow_inbox(MemberId(0), Position(0), None), expected.len()),
+                _ => (
+                    client.follow_inbox(MemberId(0), Position(0), TimeRange::default()),
+                    expected.len(),
+                ),
             };
             assert_eq!(
                 read_positions(reader, max_count).await,
