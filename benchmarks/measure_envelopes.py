@@ -1,4 +1,4 @@
-"""Measures recipients, idempotency keys and references on a new local ledger of 7 nodes.
+"""Measures envelopes, and the interfaces that read and append, on a new local ledger of 7 nodes.
 
 Usage: python benchmarks/measure_envelopes.py PATH_OF_NUVALE ROW...
 
@@ -8,6 +8,9 @@ Rows, which share the ledger:
   inbox            Times `nuvale inbox` and `nuvale statement` for a large and a small member
   gateways=N       N callers append with keys through one gateway, and then two in round robin
   records          Times `nuvale append --records`, and its repeat
+  bulk             Times bulk appends to one stream through the gateway
+  reads            Times an auditor's `read`, `export` and `read --follow` of the ledger, to a pipe
+  receipts=N       N callers fetch random old receipts of member 0 through the gateway
 """
 
 import asyncio
@@ -24,22 +27,41 @@ import tempfile
 import time
 import uuid
 from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Callable
 from contextlib import ExitStack
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 TOKEN = uuid.uuid4().hex * 2
 GATEWAY_DURATION_S = 4
 PAYLOAD_BYTES = 500
 RECORD_COUNT = 300_000
+BULK_ENTRY_COUNT = 5_000
+BULK_REQUEST_COUNT = 160
+BULK_CALLER_COUNT = 6
+PRINTABLE_BYTES = bytes(33 + value % 94 for value in range(256))
+AUTHORIZATION = {"Authorization": f"Bearer {TOKEN}"}
+
+
+def list_process_tree(process_id: int) -> list[Path]:
+    children = subprocess.run(["pgrep", "-P", str(process_id)], capture_output=True).stdout.split()
+    descendants = [path for child in children for path in list_process_tree(int(child))]
+    return [Path(f"/proc/{process_id}"), *descendants]
 
 
 def read_cpu_time_s(process_id: int) -> float:
     """Of the process and its descendants."""
-    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
-    children = subprocess.run(["pgrep", "-P", str(process_id)], capture_output=True).stdout.split()
-    own_time_s = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-    return own_time_s + sum(read_cpu_time_s(int(child)) for child in children)
+    texts = [(path / "stat").read_text() for path in list_process_tree(process_id)]
+    tick_count = sum(int(it) for text in texts for it in text.rpartition(")")[2].split()[11:13])
+    return tick_count / os.sysconf("SC_CLK_TCK")
+
+
+def read_disk_bytes(process_id: int) -> int:
+    """What the process and its descendants have read from block devices."""
+    texts = [(path / "io").read_text() for path in list_process_tree(process_id)]
+    return sum(int(text.partition("read_bytes:")[2].split()[0]) for text in texts)
 
 
 def format_latencies(latencies_s: list[float]) -> str:
@@ -47,35 +69,76 @@ def format_latencies(latencies_s: list[float]) -> str:
     return f"p50_ms {1000 * percentiles[49]:.1f} p99_ms {1000 * percentiles[98]:.1f}"
 
 
-async def append_in_turn(ports: list[int], end_time: float) -> list[float]:
-    """One caller, which awaits each receipt. Returns the latencies."""
+def build_keyed_request() -> tuple[bytes, bytes]:
+    """Returns the request, and a part of its expected response."""
+    head = (
+        f"POST /v1/entries?to=1 HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer {TOKEN}\r\n"
+        f"Idempotency-Key: {uuid.uuid4()}\r\nContent-Length: {PAYLOAD_BYTES}\r\n\r\n"
+    )
+    return head.encode() + os.urandom(PAYLOAD_BYTES), b"idempotent-replayed: false"
+
+
+def build_receipt_request(stream_id: int, length: int) -> tuple[bytes, bytes]:
+    sequence = random.randrange(length)
+    head = (
+        f"GET /v1/streams/{stream_id}/entries/{sequence} HTTP/1.1\r\nHost: gateway\r\n"
+        f"Authorization: Bearer {TOKEN}\r\n\r\n"
+    )
+    return head.encode(), b'"sequence":%d,' % sequence
+
+
+RequestBuilder = Callable[[], tuple[bytes, bytes]]
+
+
+async def call_in_turn(
+    build_request: RequestBuilder, ports: list[int], end_time: float
+) -> list[float]:
+    """One caller, which awaits each response. Returns the latencies."""
     connections = [await asyncio.open_connection("127.0.0.1", port) for port in ports]
     latencies_s: list[float] = []
     index = random.randrange(len(ports))
     while (start_time := time.monotonic()) < end_time:
         index += 1
-        reader, writer = connections[index % len(ports)]
-        head = (
-            f"POST /v1/entries?to=1 HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer {TOKEN}\r\n"
-            f"Idempotency-Key: {uuid.uuid4()}\r\nContent-Length: {PAYLOAD_BYTES}\r\n\r\n"
-        )
-        writer.write(head.encode() + os.urandom(PAYLOAD_BYTES))
+        (reader, writer), (request, expected) = connections[index % len(ports)], build_request()
+        writer.write(request)
         response = await reader.readuntil(b"\r\n\r\n") + await reader.readline()
-        if (
-            not response.startswith(b"HTTP/1.1 200")
-            or b"idempotent-replayed: false" not in response
-        ):
+        if not response.startswith(b"HTTP/1.1 200") or expected not in response:
             raise RuntimeError(response)
         latencies_s.append(time.monotonic() - start_time)
     return latencies_s
 
 
-def run_callers(ports: list[int], caller_count: int) -> list[float]:
+def run_callers(build_request: RequestBuilder, ports: list[int], caller_count: int) -> list[float]:
     async def gather_latencies() -> list[list[float]]:
         end_time = time.monotonic() + GATEWAY_DURATION_S
-        return await asyncio.gather(*(append_in_turn(ports, end_time) for _ in range(caller_count)))
+        callers = (call_in_turn(build_request, ports, end_time) for _ in range(caller_count))
+        return await asyncio.gather(*callers)
 
     return [latency for latencies in asyncio.run(gather_latencies()) for latency in latencies]
+
+
+def measure_callers(
+    build_request: RequestBuilder, ports: list[int], caller_count: int
+) -> tuple[int, str]:
+    """Returns the number of requests, and their rate and latencies."""
+    process_count = min(8, caller_count)
+    with ProcessPoolExecutor(process_count) as pool:
+        counts = [caller_count // process_count] * process_count
+        results = pool.map(partial(run_callers, build_request, ports), counts)
+        latencies_s = [latency for latencies in results for latency in latencies]
+    rate = len(latencies_s) / GATEWAY_DURATION_S
+    return len(latencies_s), f"{rate:.0f}/s {format_latencies(latencies_s)}"
+
+
+def put_lines(port: int, request_index: int) -> None:
+    line_bytes = PAYLOAD_BYTES + 1
+    body = bytearray(os.urandom(BULK_ENTRY_COUNT * line_bytes).translate(PRINTABLE_BYTES))
+    body[PAYLOAD_BYTES::line_bytes] = b"\n" * BULK_ENTRY_COUNT
+    connection = http.client.HTTPConnection("127.0.0.1", port)
+    path = f"/v1/streams/9/entries?first_sequence={request_index * BULK_ENTRY_COUNT}"
+    connection.request("PUT", path, body, AUTHORIZATION | {"Content-Type": "text/plain"})
+    if (receipts := connection.getresponse().read()).count(b"\n") != BULK_ENTRY_COUNT:
+        raise RuntimeError(receipts[-1000:])
 
 
 class Ledger(ExitStack):
@@ -166,7 +229,7 @@ class Ledger(ExitStack):
             connection.request(
                 "GET",
                 f"/v1/find?reference={reference}",
-                headers={"Authorization": f"Bearer {TOKEN}"},
+                headers=AUTHORIZATION,
             )
             if len(found := connection.getresponse().read().splitlines()) != expected_count:
                 raise RuntimeError(found)
@@ -190,16 +253,52 @@ class Ledger(ExitStack):
         return ", ".join(figures)
 
     def measure_gateways(self, caller_count: str) -> str:
-        ports, figures = [self.start_gateway(0), self.start_gateway(0)], []
-        process_count = min(8, int(caller_count))
-        for selected_ports in (ports[:1], ports):
-            with ProcessPoolExecutor(process_count) as pool:
-                counts = [int(caller_count) // process_count] * process_count
-                results = pool.map(run_callers, [selected_ports] * process_count, counts)
-                latencies_s = [latency for latencies in results for latency in latencies]
-            rate = len(latencies_s) / GATEWAY_DURATION_S
-            figures.append(f"{len(selected_ports)}: {rate:.0f}/s {format_latencies(latencies_s)}")
-        return ", ".join(figures)
+        ports = [self.start_gateway(0), self.start_gateway(0)]
+        return ", ".join(
+            f"{count}: {measure_callers(build_keyed_request, ports[:count], int(caller_count))[1]}"
+            for count in (1, 2)
+        )
+
+    def measure_bulk(self) -> str:
+        port = self.start_gateway(5)
+        start_time = time.monotonic()
+        with ProcessPoolExecutor(BULK_CALLER_COUNT) as pool:
+            list(pool.map(partial(put_lines, port), range(BULK_REQUEST_COUNT)))
+        return f"{BULK_REQUEST_COUNT * BULK_ENTRY_COUNT / (time.monotonic() - start_time):.0f}/s"
+
+    def measure_reads(self) -> str:
+        size, figures = self.get_size(), []
+        for arguments in (["read"], ["export"], ["read", "--follow", f"--count={size}"]):
+            command = [self.binary, *arguments, f"--cluster={self.directory}/ledger"]
+            command.append(f"--key={self.directory}/ledger/auditor.key")
+            start_time = time.monotonic()
+            with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+                line_count = int(subprocess.check_output(["wc", "-l"], stdin=process.stdout))
+            if process.returncode != 0 or line_count < size:
+                raise RuntimeError(f"{command} printed {line_count} lines, expected {size}")
+            rate = size / (time.monotonic() - start_time)
+            figures.append(f"{' '.join(arguments[:2])} {rate:.0f}/s")
+        return f"size {size} {', '.join(figures)}"
+
+    def measure_receipts(self, caller_count: str) -> str:
+        port = self.start_gateway(0)
+        connection = http.client.HTTPConnection("127.0.0.1", port)
+
+        def fetch_json(path: str) -> Any:
+            connection.request("GET", f"/v1/streams{path}", headers=AUTHORIZATION)
+            return json.load(connection.getresponse())
+
+        stream_ids = fetch_json("")["stream_ids"]
+        length, stream_id = max((fetch_json(f"/{it}")["next_sequence"], it) for it in stream_ids)
+        start_bytes, start_cpu_s = (
+            read_disk_bytes(self.process_id),
+            read_cpu_time_s(self.process_id),
+        )
+        build_request = partial(build_receipt_request, stream_id, length)
+        count, figures = measure_callers(build_request, [port], int(caller_count))
+        disk_kb = (read_disk_bytes(self.process_id) - start_bytes) / count / 1000
+        node_us = 1e6 * (read_cpu_time_s(self.process_id) - start_cpu_s) / count
+        return f"of {length}: {figures} disk_kb {disk_kb:.0f} node_us {node_us:.0f}"
 
     def measure_records(self) -> str:
         path = self.directory / "records.jsonl"

@@ -1,4 +1,4 @@
-"""Holds a record against P1 to P5, exactly-once, stream order and the absence of forged entries."""
+"""Holds a record against P1 to P5, and against the promises of streams and envelopes."""
 
 from concurrent.futures import Executor
 
@@ -6,6 +6,7 @@ import orjson
 
 from .certificate_checks import check_certificates
 from .cli import Cli
+from .envelope_checks import check_envelopes
 from .history_checks import check_histories
 from .ledger import AUDITOR_KEY, Ledger, download_ledger
 from .record import Findings, Record
@@ -20,7 +21,9 @@ def fetch_final_ledger(cli: Cli, verifier: Verifier, executor: Executor) -> Ledg
     epoch = verifier.epochs[max(verifier.epochs)]
     # The last member has the fewest entries under a skewed workload, so its reads are smallest.
     hash_key = f"members/{epoch.configuration['members'][-1]['id']}.key"
-    return download_ledger(cli, list(epoch.get_enclave_keys()), hash_key, executor)
+    return download_ledger(
+        cli, verifier.ledger_id, list(epoch.get_enclave_keys()), hash_key, executor
+    )
 
 
 def check_record(
@@ -36,6 +39,7 @@ def check_record(
         starts = copy.differing_chunk_starts
         findings.expect(not starts, "P2", f"node {node_id} differs in the chunks from {starts}")
     check_histories(record, ledger, findings)
+    check_envelopes(record, ledger, findings)
     check_samples(record, ledger, verifier, findings)
     check_certificates(record, ledger, verifier, executor, findings)
     return findings

@@ -2,6 +2,7 @@
 
 import struct
 from array import array
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import IntEnum
 from pathlib import Path
@@ -16,11 +17,13 @@ from .encoding import Json, require
 Table = NDArray[Any]
 
 MAGIC = b"nuvale-history\n\1"
-CONNECTION_TAG, CERTIFICATE_TAG, APPEND_TAG, READ_TAG, FORK_TAG = range(5)
+CONNECTION_TAG, CERTIFICATE_TAG, APPEND_TAG, READ_TAG, FORK_TAG, INBOX_TAG, LOOKUP_TAG = range(7)
 CONNECTION = struct.Struct("<IIIQ")
 HEADER = struct.Struct("<B32sQQQ32s32sQ32sQ32sQ32sQ")
 VOTE = struct.Struct("<H64s")
 READ = struct.Struct("<QQQQ16sQ")
+INBOX_PAGE = struct.Struct("<IQQ16s")
+LOOKUP = struct.Struct("<QI")
 COUNT = struct.Struct("<I")
 APPEND = np.dtype(
     [
@@ -37,6 +40,7 @@ APPEND = np.dtype(
     ]
 )
 OUTCOME_OFFSET = 32
+KEYED_STREAM_ID = 0xFFFFFFFF
 
 
 class Outcome(IntEnum):
@@ -62,6 +66,18 @@ class Read(NamedTuple):
     checkpoint_size: int
 
 
+class InboxPage(NamedTuple):
+    member_id: int
+    from_position: int
+    end_position: int
+    fingerprint: bytes
+
+
+class Lookup(NamedTuple):
+    position: int
+    found_positions: tuple[int, ...]
+
+
 @dataclass
 class History:
     ledger_id: str
@@ -72,6 +88,8 @@ class History:
     certificates: set[bytes] = field(default_factory=set)
     reads: list[Read] = field(default_factory=list)
     forks: list[str] = field(default_factory=list)
+    inbox_pages: list[InboxPage] = field(default_factory=list)
+    lookups: list[Lookup] = field(default_factory=list)
 
 
 def read_history(path: Path) -> History:
@@ -113,6 +131,14 @@ def parse_record(history: History, tag: int, content: bytes, offset: int) -> int
         end = offset + HEADER.size + COUNT.size + vote_count * VOTE.size
         history.certificates.add(content[offset:end])
         return end
+    if tag == INBOX_TAG:
+        history.inbox_pages.append(InboxPage(*INBOX_PAGE.unpack_from(content, offset)))
+        return offset + INBOX_PAGE.size
+    if tag == LOOKUP_TAG:
+        position, found_count = LOOKUP.unpack_from(content, offset)
+        found, offset = struct.Struct(f"<{found_count}Q"), offset + LOOKUP.size
+        history.lookups.append(Lookup(position, found.unpack_from(content, offset)))
+        return offset + found.size
     require(tag == FORK_TAG, f"the record at byte {offset - 1} has the unknown tag {tag}")
     end = offset + COUNT.size + COUNT.unpack_from(content, offset)[0]
     history.forks.append(content[offset + COUNT.size : end].decode())
@@ -140,10 +166,7 @@ def decode_certificate(encoded: bytes) -> Json:
     return {"header": header, "votes": votes}
 
 
-def compute_fingerprint(leaf_hashes: bytes, positions: range) -> bytes:
-    total = sum(
-        int.from_bytes(leaf_hashes[32 * position : 32 * position + 16], "little")
-        * (2 * position + 1)
-        for position in positions
-    )
+def compute_fingerprint(values: Iterable[tuple[int, bytes]]) -> bytes:
+    """Takes each position with its leaf hash or salt."""
+    total = sum(int.from_bytes(it[:16], "little") * (2 * position + 1) for position, it in values)
     return (total % (1 << 128)).to_bytes(16, "little")

@@ -4,7 +4,7 @@ from collections import defaultdict
 
 import numpy as np
 
-from .history import APPEND, History, Outcome, Read, Table, compute_fingerprint
+from .history import APPEND, KEYED_STREAM_ID, History, Outcome, Read, Table, compute_fingerprint
 from .ledger import Ledger, group_values
 from .record import Findings, Record
 
@@ -77,7 +77,9 @@ def check_appends(
     expect_all(occurrences <= 1, "exactly-once", "the ledger has a duplicate of entry")
     is_rejected = np.isin(outcomes, (Outcome.REJECTED, Outcome.REFUSED))
     expect_all(~is_rejected | (occurrences == 0), "exactly-once", "the ledger has rejected entry")
-    expect_all(np.diff(entry_indexes) >= 0, "stream-order", "an earlier entry follows its leaf")
+    is_keyed = ledger.leaves["stream_id"][positions[1:]] == KEYED_STREAM_ID
+    is_ordered = is_keyed | (np.diff(entry_indexes) >= 0)
+    expect_all(is_ordered, "stream-order", "an earlier entry follows its leaf")
     findings.counts["unknown_entries_in_ledger"] += int(
         occurrences[outcomes == Outcome.UNKNOWN].sum()
     )
@@ -99,7 +101,8 @@ def check_read(read: Read, ledger: Ledger, findings: Findings) -> None:
     positions = range(read.from_position, read.from_position + read.leaf_count)
     is_certified = not positions or positions.stop <= read.checkpoint_size
     findings.expect(is_certified, "P2", f"{read} exceeds its checkpoint")
-    is_equal = compute_fingerprint(ledger.levels[0], positions) == read.fingerprint
+    hashes = ((it, ledger.levels[0][32 * it : 32 * it + 32]) for it in positions)
+    is_equal = compute_fingerprint(hashes) == read.fingerprint
     findings.expect(is_equal, "P2", f"{read} returned other leaves than the ledger has")
     findings.counts.update(reads=1, read_leaves=read.leaf_count)
 

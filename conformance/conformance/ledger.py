@@ -4,6 +4,7 @@ from binascii import a2b_base64
 from concurrent.futures import Executor
 from dataclasses import dataclass
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 import orjson
@@ -11,6 +12,7 @@ import orjson
 from .cli import Cli
 from .configuration import hash_configuration_record
 from .encoding import InvalidError, Json, require
+from .envelopes import encode_stored_bytes
 from .history import Table
 from .merkle import build_levels, hash_entry
 from .payloads import identify_payloads
@@ -33,6 +35,14 @@ LEAF = np.dtype(
 )
 
 
+class EnvelopedEntry(NamedTuple):
+    position: int
+    salt: bytes
+    recipients: list[int]
+    idempotency_key: str | None
+    reference: str | None
+
+
 @dataclass
 class NodeCopy:
     final_line: Json
@@ -47,6 +57,7 @@ class Ledger:
     levels: list[bytes]
     sampled_payloads: dict[int, bytes]
     """The payloads of stream 0, which `nuvale bench` never uses, by position."""
+    enveloped_entries: list[EnvelopedEntry]
     copies: dict[int, NodeCopy]
 
     def group_positions_by_stream(self) -> dict[tuple[int, int], Table]:
@@ -63,7 +74,9 @@ def group_values(keys: Table, values: Table) -> dict[int, Table]:
     return dict(zip(unique_keys.tolist(), np.split(values[order], starts[1:]), strict=False))
 
 
-def download_ledger(cli: Cli, node_ids: list[int], hash_key: str, executor: Executor) -> Ledger:
+def download_ledger(
+    cli: Cli, ledger_id: str, node_ids: list[int], hash_key: str, executor: Executor
+) -> Ledger:
     """Reads each payload from one node, and each leaf hash from every node with `hash_key`."""
     final_lines = [
         orjson.loads(cli.fetch_lines(AUDITOR_KEY, "read", "--node", node_id, "--count", 1)[-1])
@@ -71,7 +84,8 @@ def download_ledger(cli: Cli, node_ids: list[int], hash_key: str, executor: Exec
     ]
     size = max(line["checkpoint"]["size"] for line in final_lines)
     starts = range(0, size, CHUNK_SIZE)
-    chunks = list(executor.map(partial(download_chunk, cli, node_ids, hash_key, size), starts))
+    download = partial(download_chunk, cli, ledger_id, node_ids, hash_key, size)
+    chunks = list(executor.map(download, starts))
     levels = [
         b"".join(chunk.levels[height] for chunk in chunks if height < len(chunk.levels))
         for height in range(CHUNK_HEIGHT + 1)
@@ -85,6 +99,7 @@ def download_ledger(cli: Cli, node_ids: list[int], hash_key: str, executor: Exec
         np.concatenate([np.empty(0, LEAF), *(chunk.leaves for chunk in chunks)]),
         levels[:-1] + build_levels(levels[-1]),
         {position: payload for chunk in chunks for position, payload in chunk.sampled_payloads},
+        [entry for chunk in chunks for entry in chunk.enveloped_entries],
         copies,
     )
 
@@ -95,10 +110,13 @@ class Chunk:
     leaves: Table
     levels: list[bytes]
     sampled_payloads: list[tuple[int, bytes]]
+    enveloped_entries: list[EnvelopedEntry]
     differing_node_ids: list[int]
 
 
-def download_chunk(cli: Cli, node_ids: list[int], hash_key: str, size: int, start: int) -> Chunk:
+def download_chunk(
+    cli: Cli, ledger_id: str, node_ids: list[int], hash_key: str, size: int, start: int
+) -> Chunk:
     count = min(CHUNK_SIZE, size - start)
 
     def read_lines(key: str, node_id: int) -> list[bytes]:
@@ -108,7 +126,7 @@ def download_chunk(cli: Cli, node_ids: list[int], hash_key: str, size: int, star
         return lines
 
     source_index = start // CHUNK_SIZE % len(node_ids)
-    chunk = parse_chunk(start, read_lines(AUDITOR_KEY, node_ids[source_index]))
+    chunk = parse_chunk(ledger_id, start, read_lines(AUDITOR_KEY, node_ids[source_index]))
     for node_id in node_ids:
         hashes = "".join(
             [orjson.loads(line)["leaf_hash"] for line in read_lines(hash_key, node_id)]
@@ -118,8 +136,8 @@ def download_chunk(cli: Cli, node_ids: list[int], hash_key: str, size: int, star
     return chunk
 
 
-def parse_chunk(start: int, lines: list[bytes]) -> Chunk:
-    rows, hashes, payloads, sampled_payloads = [], [], [], []
+def parse_chunk(ledger_id: str, start: int, lines: list[bytes]) -> Chunk:
+    rows, hashes, payloads, sampled_payloads, enveloped_entries = [], [], [], [], []
     for position, line in enumerate(lines, start):
         leaf = orjson.loads(line)
         if leaf["position"] != position:
@@ -131,7 +149,13 @@ def parse_chunk(start: int, lines: list[bytes]) -> Chunk:
             continue
         payload = a2b_base64(leaf["payload_base64"])
         rows.append((leaf["member_id"], leaf["stream_id"], leaf["sequence"], 0, False))
-        hashes.append(hash_entry(leaf, payload))
+        if fields := leaf.get("envelope"):
+            hashes.append(hash_entry(leaf, encode_stored_bytes(leaf, ledger_id, 0)))
+            labels = fields.get("idempotency_key"), fields.get("reference")
+            salt = bytes.fromhex(leaf["salt"])
+            enveloped_entries.append(EnvelopedEntry(position, salt, fields["recipients"], *labels))
+        else:
+            hashes.append(hash_entry(leaf, payload))
         payloads.append(payload)
         if leaf["stream_id"] == 0:
             sampled_payloads.append((position, payload))
@@ -139,4 +163,6 @@ def parse_chunk(start: int, lines: list[bytes]) -> Chunk:
     for index in range(0, len(leaves), PAYLOADS_PER_PASS):
         part = slice(index, index + PAYLOADS_PER_PASS)
         leaves["counter"][part], leaves["is_generated"][part] = identify_payloads(payloads[part])
-    return Chunk(start, leaves, build_levels(b"".join(hashes)), sampled_payloads, [])
+    return Chunk(
+        start, leaves, build_levels(b"".join(hashes)), sampled_payloads, enveloped_entries, []
+    )

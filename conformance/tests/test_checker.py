@@ -27,6 +27,12 @@ entry_sizes = [{ min_bytes = 8, max_bytes = 500, weight = 1 }]
 phases = [{ name = "steady", duration_s = 2, rate_start = 200, rate_end = 200 }]
 reads = { read_after_append_fraction = 0.2, random_read_rate = 10, tail_subscriber_count = 1 }
 """
+ENVELOPE_WORKLOAD = WORKLOAD.replace(
+    "reads = {",
+    """envelopes = { recipient = true, idempotency_key = true, reference = true }
+retries = { duplicate_fraction = 0.1 }
+reads = { inbox_follower_count = 4, lookup_fraction = 0.1,""",
+)
 
 
 class Run(NamedTuple):
@@ -54,11 +60,12 @@ class Run(NamedTuple):
 @pytest.fixture(scope="module")
 def real_run(tmp_path_factory: pytest.TempPathFactory) -> Run:
     directory = tmp_path_factory.mktemp("ledger")
-    (directory / "workload.toml").write_text(WORKLOAD)
     with run_cluster(directory) as (cli, _), pytest.MonkeyPatch.context() as patch:
         leader_id = break_leader(cli)
-        files = "--workload", directory / "workload.toml", "--history", directory / "0.history"
-        run_nuvale("bench", "--cluster-dir", directory, "--timeout", "60s", *files)
+        for index, workload in enumerate([WORKLOAD, ENVELOPE_WORKLOAD]):
+            (workload_file := directory / "workload.toml").write_text(workload)
+            files = "--workload", workload_file, "--history", directory / f"{index}.history"
+            run_nuvale("bench", "--cluster-dir", directory, "--timeout", "60s", *files)
         sampler = Sampler(cli, 0, list(range(7)), timeout="60s")
         sampler.record_operations(1, directory / "0.samples")
         for node_id in range(7):
@@ -78,7 +85,7 @@ def test_real_run_keeps_every_promise(real_run: Run) -> None:
     findings = real_run.check_promises()
     assert findings.violations == {}
     assert findings.counts["committed_entries"] > 200
-    assert findings.counts["reads"] > 0
+    assert min(findings.counts[name] for name in ("reads", "inbox_pages", "lookups")) > 0
     assert findings.counts["sampled_receipts"] > 0
 
 
@@ -92,7 +99,8 @@ def truncate_ledger(run: Run) -> None:
 
 
 def drop_certificates(run: Run) -> None:
-    run.record.histories[0].certificates.clear()
+    for history in run.record.histories:
+        history.certificates.clear()
 
 
 def alter_sampled_receipt(run: Run) -> None:
@@ -179,13 +187,29 @@ def forge_sampled_entry(run: Run) -> None:
     run.ledger.sampled_payloads[0] = b"forged"
 
 
+def repeat_key(run: Run) -> None:
+    run.ledger.enveloped_entries.append(run.ledger.enveloped_entries[-1]._replace(recipients=[]))
+
+
+def omit_received_entry(run: Run) -> None:
+    pages = run.record.histories[1].inbox_pages
+    pages[0] = pages[0]._replace(fingerprint=bytes(16))
+
+
+def omit_found_entry(run: Run) -> None:
+    lookups = run.record.histories[1].lookups
+    lookups[0] = lookups[0]._replace(found_positions=())
+
+
 FALSIFICATIONS = {
     "P1": [move_acknowledged_entry, truncate_ledger, drop_certificates, alter_sampled_receipt],
     "P2": [alter_read, alter_sampled_read, alter_tree, fork_one_node],
     "P3": [add_stale_read, empty_sampled_read],
     "P4": [add_minority_certificate, commit_during_outage],
     "P5": [lose_evidence, alter_evidence, name_honest_node],
-    "exactly-once": [duplicate_entry, reject_committed_entry],
+    "exactly-once": [duplicate_entry, reject_committed_entry, repeat_key],
+    "complete-inbox": [omit_received_entry],
+    "complete-lookup": [omit_found_entry],
     "stream-order": [swap_entries, skip_sequence_number],
     "no-forged-entry": [forge_entry, forge_sampled_entry],
 }

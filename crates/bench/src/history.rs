@@ -40,6 +40,14 @@ pub enum Record {
         detail: String,
     },
     Inbox(InboxPage),
+    Lookup(Lookup),
+}
+
+/// A search for the reference of the acknowledged entry at `position`, which no other entry has.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lookup {
+    pub position: u64,
+    pub found_positions: Vec<u64>,
 }
 
 /// What a member's inbox had from `from_position` up to `end_position`.

@@ -14,6 +14,8 @@ pub const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
 /// The generator's CPU time for an entry, a read and each further leaf of a read.
 /// They only size and balance the threads.
 const ENTRY_COST_S: f64 = 5e-6;
+/// An entry with an idempotency key also has a task, and a share of a lookup.
+const KEYED_ENTRY_COST_S: f64 = 20e-6;
 const READ_COST_S: f64 = 50e-6;
 const LEAF_COST_S: f64 = 0.4e-6;
 /// Each goes alone on a connection that has been idle, and the first ones need a TLS handshake.
@@ -72,7 +74,8 @@ pub fn estimate_cost(workload: &Workload, connection: &ConnectionPlan) -> f64 {
         rate * reads.read_after_append_fraction + connection.share * reads.own_entry_read_rate;
     let random_request_rate = REQUESTS_PER_RANDOM_READ * reads.random_read_rate
         / f64::from(workload.get_connection_count());
-    rate * ENTRY_COST_S
+    let is_keyed = workload.envelopes.idempotency_key;
+    rate * if is_keyed { KEYED_ENTRY_COST_S } else { ENTRY_COST_S }
         + own_read_rate * READ_COST_S
         + random_request_rate * (RANDOM_REQUEST_COST_S + reads.range_length as f64 * LEAF_COST_S)
 }

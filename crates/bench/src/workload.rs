@@ -125,6 +125,8 @@ impl Phase {
 #[serde(default, deny_unknown_fields)]
 pub struct Reads {
     pub read_after_append_fraction: f64,
+    /// Of the acknowledged entries, whose senders then find them by their references.
+    pub lookup_fraction: f64,
     pub own_entry_read_rate: f64,
     pub random_read_rate: f64,
     pub range_length: u64,
@@ -137,6 +139,7 @@ impl Default for Reads {
     fn default() -> Self {
         Self {
             read_after_append_fraction: 0.0,
+            lookup_fraction: 0.0,
             own_entry_read_rate: 0.0,
             random_read_rate: 0.0,
             range_length: 1,
@@ -359,6 +362,11 @@ impl Workload {
         let subscriber_count = f64::from(reads.tail_subscriber_count);
         [
             ("reads.read_after_append_fraction", reads.read_after_append_fraction, 0.0..=1.0),
+            (
+                "reads.lookup_fraction",
+                reads.lookup_fraction,
+                0.0..=f64::from(self.envelopes.reference),
+            ),
             ("reads.own_entry_read_rate", reads.own_entry_read_rate, 0.0..=MAX_RANDOM_READ_RATE),
             ("reads.random_read_rate", reads.random_read_rate, 0.0..=MAX_RANDOM_READ_RATE),
             ("reads.range_length", reads.range_length as f64, min_range_length..=MAX_RANGE_LENGTH),

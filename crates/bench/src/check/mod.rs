@@ -37,6 +37,9 @@ pub fn find_violations(observations: &Observations, cluster: &ClusterState) -> V
     for fork in &observations.forks {
         violations.add(Promise::P2, format_args!("{fork}"));
     }
+    for lookup in observations.lookups.iter().filter(|it| it.found_positions != [it.position]) {
+        violations.add(Promise::CompleteLookup, format_args!("{lookup:?}"));
+    }
     let mut verified = certificates::verify_certificates(observations, epochs, &mut violations);
     // A running node may be ahead of the copy that was replayed, which shows no loss.
     let is_within_ledger =

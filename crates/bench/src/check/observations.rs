@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use nuvale_types::{Certificate, LedgerId, StreamKey};
 
 use crate::BenchError;
-use crate::history::{Append, InboxPage, Outcome, Read, Record, read_history};
+use crate::history::{Append, InboxPage, Lookup, Outcome, Read, Record, read_history};
 use crate::payload::PayloadSeries;
 
 /// One connection of one run.
@@ -48,6 +48,7 @@ pub struct Observations {
     pub(super) connections: Vec<Connection>,
     pub(super) subscriber_reads: Vec<Read>,
     pub(super) inbox_pages: Vec<InboxPage>,
+    pub(super) lookups: Vec<Lookup>,
     /// In ascending order of epoch and height. Not verified yet.
     pub(super) certificates: Vec<Arc<Certificate>>,
     pub(super) forks: Vec<String>,
@@ -106,6 +107,7 @@ impl Observations {
                 None => self.subscriber_reads.push(read),
             },
             Record::Inbox(page) => self.inbox_pages.push(page),
+            Record::Lookup(lookup) => self.lookups.push(lookup),
             Record::Fork { detail } => {
                 self.forks.push(format!("{}: {detail}", history_path.display()));
             }

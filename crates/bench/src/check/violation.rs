@@ -17,6 +17,7 @@ pub enum Promise {
     StreamOrder,
     NoForgedEntry,
     CompleteInbox,
+    CompleteLookup,
 }
 
 impl fmt::Display for Promise {
@@ -32,6 +33,7 @@ impl fmt::Display for Promise {
             Self::CompleteInbox => {
                 "complete-inbox (an inbox has exactly the entries to its member)"
             }
+            Self::CompleteLookup => "complete-lookup (a reference finds exactly its entries)",
             Self::NoForgedEntry => "no-forged-entry (every entry comes from its member)",
         })
     }

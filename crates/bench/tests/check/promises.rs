@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use nuvale_bench::check::{Observations, Promise};
-use nuvale_bench::history::{Fingerprint, InboxPage, Outcome, Record};
+use nuvale_bench::history::{Fingerprint, InboxPage, Lookup, Outcome, Record};
 use nuvale_types::fixtures::{build_certificate, derive_host_key};
 use nuvale_types::{
     Certificate, Digest, Envelope, MemberId, NodeId, Salt, Signature, Submission, SubmissionHeader,
@@ -197,6 +197,17 @@ fn an_inbox_that_omits_or_adds_an_entry_is_reported() {
         let page =
             InboxPage { member_id: MemberId(1), from_position: 1, end_position: 6, fingerprint };
         run.history.push(Record::Inbox(page));
+        run.assert_broken(expected);
+    }
+}
+
+#[test]
+fn a_lookup_that_omits_or_adds_an_entry_is_reported() {
+    let broken = &[Promise::CompleteLookup][..];
+    for (found_positions, expected) in [(vec![1], &[][..]), (vec![], broken), (vec![0, 1], broken)]
+    {
+        let mut run = Run::start();
+        run.history.push(Record::Lookup(Lookup { position: 1, found_positions }));
         run.assert_broken(expected);
     }
 }

@@ -96,6 +96,20 @@ async fn repeated_and_shared_runs_pass_the_check_on_running_and_stopped_nodes() 
 }
 
 #[tokio::test]
+async fn a_run_with_envelopes_passes_the_check() {
+    let cluster = TestCluster::start(4).await;
+    let workload = WORKLOAD
+        .replace("reads = {", "reads = { inbox_follower_count = 4, lookup_fraction = 0.1,")
+        + "envelopes = { recipient = true, idempotency_key = true, reference = true }";
+    invoke_bench(&cluster, "run", &workload, "--timeout 60s").run().await.expect_exit_code(0);
+    let report = read_report(&cluster, "run");
+    assert_ne!(report["reads"]["inbox"]["count"], 0);
+    assert_eq!(report["reads"]["failed_count"], 0);
+    let history = get_path(&cluster, "run.history");
+    cluster.invoke_in_directory("check").with_arguments([history]).run().await.expect_exit_code(0);
+}
+
+#[tokio::test]
 async fn wrong_usage_and_a_stopped_cluster_have_their_exit_codes() {
     let cluster = TestCluster::create(4).await;
     let cases = [
