@@ -82,7 +82,11 @@ async fn two_nodes_cannot_omit_or_substitute_an_entry() {
             0 => read_positions(client.read_inbox(MemberId(0), start, times), usize::MAX).await,
             1 => read_positions(client.find_by_reference("0", times), usize::MAX).await,
             2 => {
-                read_positions(client.follow_inbox(MemberId(0), start, None), received.len()).await
+                read_positions(
+                    client.follow_inbox(MemberId(0), start, TimeRange::default()),
+                    received.len(),
+                )
+                .await
             }
             _ => read_statement_positions(&client).await,
         };
