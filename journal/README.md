@@ -35,6 +35,7 @@ Each design record has the problem, every option that was tried with its numbers
 - [The cost of signature verification](signatures.md)
 - [Hashing two messages at a time](hashing.md)
 - [Compression](compression.md)
+- [Stalls at the peak on one machine](stalls.md)
 - [Grouping and failover in the client](client-grouping.md)
 - [Thousands of small writers](group-interval.md)
 - [Three connections to each peer](peer-channels.md)

@@ -69,9 +69,10 @@ it accepted 41,594 that the other decoder refused, and returned other bytes for 
 The decoder is a function of its input: it keeps no table between calls, and has no code for particular processors. It accepts only well-formed frames, so any conforming library reads a committed ledger.
 The library still compresses. If a later version emits several blocks, the origin stores the chunk raw.
 
-One test pins the result of every flipped bit of a frame. Another mutates frames, and requires the library to return the same bytes for each one that our decoder accepts.
+One test pins the result of every flipped bit of a frame. Another mutates frames, and requires the library to return the same bytes for each one that our decoder accepts. It agreed on 60 million mutations of 300,000 frames, and in 3.5 million
+runs of the fuzz target `zstd_frame`.
 
-It costs time. In µs per payment message on a busy Intel Xeon, as the best of 60 alternating rounds:
+It costs time. In µs per payment message on a busy AMD EPYC (Zen 5), as the best of 60 alternating rounds:
 
 | Messages per chunk | The library, with its fast decoder | Ours |
 |---|---|---|
@@ -79,7 +80,8 @@ It costs time. In µs per payment message on a busy Intel Xeon, as the best of 6
 | 4 | 2.4 | 3.3 |
 | 14 | 1.8 | 2.6 |
 
-That is 0.1 cores per node at 150,000 messages a second. Interleaving the four Huffman streams by symbol, and not by word, gained nothing measurable.
+That is 0.1 cores per node at 150,000 messages a second. These changes each stayed within the noise of 8%: interleaving the Huffman streams by symbol (kept), copies of 64 or 128 bytes without a loop, reading bits by
+rotation and a mask table, and references to the states.
 
 ## Reads
 
@@ -109,5 +111,5 @@ No append failed. Without compression that load needs about twice the disk's rat
 
 ## Tests
 
-Many process tests fill a segment, a disk or a link with a repeated byte. Compression would have weakened them without failing them, so their nodes run with `--no-compression`. Separate tests cover faults, archives, repairs and audits
-with it. Of 68 tests of crashes, audits, backups, reads, relays, joins, transfers and upgrades that ran once with compression, 66 passed. The other two wait for 2 MB on a link, and their data had shrunk below that.
+Many process tests filled a segment, a disk or a link with a repeated byte. Compression would have weakened them without failing them, so at first all test clusters ran with `--no-compression`, unlike a real one.
+They now use the default, and those tests append incompressible payloads of the same lengths. Others, such as the load beside faults and archives, append compressible ones.
