@@ -1,11 +1,10 @@
 //! Which nodes the clients of one process avoid, and how often they may retry.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
-use nuvale_types::{Committee, Digest, NodeId};
-use parking_lot::{Mutex, MutexGuard, RwLock};
+use nuvale_types::{BargingMutex, BargingRwLock, Committee, Digest, NodeId};
 
 use crate::Timestamp;
 use crate::proximity::Proximity;
@@ -39,11 +38,11 @@ impl Failure {
 
 /// The nodes, and what all clients of one process have observed of them. Clones share it.
 #[derive(Clone)]
-pub struct ClusterHealth(Arc<(RwLock<Arc<Committee>>, Mutex<Health>)>);
+pub struct ClusterHealth(Arc<(BargingRwLock<Arc<Committee>>, BargingMutex<Health>)>);
 
 impl ClusterHealth {
     pub fn new(committee: Arc<Committee>) -> Self {
-        Self(Arc::new((RwLock::new(committee), Mutex::default())))
+        Self(Arc::new((BargingRwLock::new(committee), BargingMutex::default())))
     }
 
     pub fn set_committee(&self, committee: Arc<Committee>) {

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use crossbeam_channel::Sender;
 use nuvale_client::{AppendError, CommittedEntry, Error, Page, Rejection};
-use nuvale_types::{CommitPath, VerifiedCertificate};
+use nuvale_types::{BargingMutex, CommitPath, VerifiedCertificate};
 use parking_lot::Mutex;
 use slab::Slab;
 
@@ -19,7 +19,7 @@ use crate::statistics::Observed;
 const MAX_FORK_RECORDS: u64 = 16;
 
 /// The SDK's threads lock it once per response, so it must not be held across a system call.
-pub type SharedRecorder = Arc<Mutex<Recorder>>;
+pub type SharedRecorder = Arc<BargingMutex<Recorder>>;
 
 #[derive(Clone, Copy)]
 pub struct OfferedEntry {

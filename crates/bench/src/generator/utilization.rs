@@ -36,14 +36,14 @@ pub async fn record_saturation(clock: Clock, recorder: SharedRecorder) {
 mod tests {
     use std::sync::Arc;
 
-    use parking_lot::Mutex;
+    use nuvale_types::BargingMutex;
 
     use super::super::recorder::Recorder;
     use super::*;
 
     #[tokio::test]
     async fn a_second_in_which_the_thread_never_waits_is_saturated() {
-        let recorder = Arc::new(Mutex::new(Recorder::new(crossbeam_channel::unbounded().0)));
+        let recorder = Arc::new(BargingMutex::new(Recorder::new(crossbeam_channel::unbounded().0)));
         let clock = Clock { start: Instant::now() };
         tokio::spawn(record_saturation(clock, recorder.clone()));
         while clock.start.elapsed() < Duration::from_millis(1100) {

@@ -1,12 +1,13 @@
 //! Verifies each certificate once per process, however many clients receive it.
 
 use std::hash::Hash;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use nuvale_types::encoding::decode;
-use nuvale_types::{Certificate, EpochChain, Header, VerifiedCertificate, VerifyError};
-use parking_lot::Mutex;
+use nuvale_types::{
+    BargingMutex, BargingRwLock, Certificate, EpochChain, Header, VerifiedCertificate, VerifyError,
+};
 
 /// Above the encoded length of a certificate with `MAX_NODES` votes.
 const MAX_CERTIFICATE_BYTES: usize = 20 << 10;
@@ -42,23 +43,28 @@ impl<Key: Hash + Eq, Value: Clone> BoundedMap<Key, Value> {
     }
 }
 
-type Slot = Arc<Mutex<Option<VerifiedCertificate>>>;
+#[derive(Default)]
+struct Slot {
+    verified: OnceLock<VerifiedCertificate>,
+    /// Held during a verification. A failure is not cached.
+    verification_lock: BargingMutex<()>,
+}
 
 /// An epoch chain and the certificates verified against it. A new epoch gets a new cache, because
 /// it bounds the sizes that the previous epoch may certify (C4).
 pub(crate) struct CertificateCache {
     pub epochs: Arc<EpochChain>,
-    by_encoding: Mutex<BoundedMap<Box<[u8]>, Slot>>,
+    by_encoding: BargingRwLock<BoundedMap<Box<[u8]>, Arc<Slot>>>,
     /// Nodes collect different votes for one header. Equal vote counts commit the same checkpoint.
-    by_header_and_vote_count: Mutex<BoundedMap<(Header, usize), VerifiedCertificate>>,
+    by_header_and_vote_count: BargingMutex<BoundedMap<(Header, usize), VerifiedCertificate>>,
 }
 
 impl CertificateCache {
     pub fn new(epochs: EpochChain) -> Self {
         Self {
             epochs: Arc::new(epochs),
-            by_encoding: Mutex::default(),
-            by_header_and_vote_count: Mutex::default(),
+            by_encoding: BargingRwLock::default(),
+            by_header_and_vote_count: BargingMutex::default(),
         }
     }
 
@@ -66,16 +72,21 @@ impl CertificateCache {
     pub fn verify(&self, encoded: &[u8]) -> Result<VerifiedCertificate, VerifyError> {
         VerifyError::check_limit("a certificate's length", encoded.len(), MAX_CERTIFICATE_BYTES)?;
         let slot = self.get_slot(encoded);
-        match &mut *slot.lock() {
-            Some(verified) => Ok(verified.clone()),
-            empty => Ok(empty.insert(self.verify_new_votes(decode(encoded)?)?).clone()),
+        let _guard = slot.verified.get().is_none().then(|| slot.verification_lock.lock());
+        if let Some(verified) = slot.verified.get() {
+            return Ok(verified.clone());
         }
+        let verified = self.verify_new_votes(decode(encoded)?)?;
+        Ok(slot.verified.get_or_init(|| verified).clone())
     }
 
-    fn get_slot(&self, encoded: &[u8]) -> Slot {
-        let mut slots = self.by_encoding.lock();
+    fn get_slot(&self, encoded: &[u8]) -> Arc<Slot> {
+        if let Some(slot) = self.by_encoding.read().get(encoded) {
+            return slot;
+        }
+        let mut slots = self.by_encoding.write();
         slots.get(encoded).unwrap_or_else(|| {
-            let slot = Slot::default();
+            let slot = Arc::<Slot>::default();
             slots.insert(encoded.into(), slot.clone());
             slot
         })

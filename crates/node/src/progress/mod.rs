@@ -6,6 +6,7 @@ mod committed_size;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use nuvale_consensus::{NodeState, Status, Timestamp, Vote};
@@ -20,24 +21,32 @@ pub use self::committed_size::CommittedSize;
 
 /// The replica's status after its last step.
 #[derive(Clone)]
-pub struct SharedStatus(Arc<Mutex<Status>>);
+pub struct SharedStatus {
+    status: Arc<Mutex<Status>>,
+    /// Every read tests it. One that is preempted while it has the lock would block the consensus thread.
+    is_serving: Arc<AtomicBool>,
+}
 
 impl SharedStatus {
     pub fn new(status: Status) -> Self {
-        Self(Arc::new(Mutex::new(status)))
+        let shared = Self { status: Arc::new(status.clone().into()), is_serving: Arc::default() };
+        shared.publish_status(status);
+        shared
     }
 
     pub fn get_status(&self) -> Status {
-        self.0.lock().clone()
+        self.status.lock().clone()
     }
 
     pub fn publish_status(&self, status: Status) {
-        *self.0.lock() = status;
+        let mut published = self.status.lock();
+        *published = status;
+        self.is_serving.store(published.state != NodeState::CatchingUp, Ordering::Release);
     }
 
     /// R1.
     pub fn is_serving(&self) -> bool {
-        self.0.lock().state != NodeState::CatchingUp
+        self.is_serving.load(Ordering::Acquire)
     }
 }
 

@@ -47,8 +47,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nuvale_execution::LostRanges;
-use nuvale_types::{Epoch, EpochChain, Header, Height, VerifiedCertificate};
-use parking_lot::{Mutex, RwLock};
+use nuvale_types::{BargingRwLock, Epoch, EpochChain, Header, Height, VerifiedCertificate};
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
 use block_rows::BlockSummaries;
@@ -96,7 +96,7 @@ pub struct Ledger {
     /// What precedes the log, if the node has joined from a snapshot.
     history: Option<History>,
     /// Never held during I/O.
-    index: RwLock<Index>,
+    index: BargingRwLock<Index>,
     files: IndexFiles,
     /// Of the snapshot from which a restart would replay.
     snapshot_bounds: Mutex<SnapshotBounds>,
@@ -109,7 +109,7 @@ pub struct Ledger {
     /// Unused in a part of the history, like `key_window`.
     envelopes: EnvelopeIndex,
     key_window: KeyWindow,
-    recent_batches: RwLock<RecentBatches>,
+    recent_batches: BargingRwLock<RecentBatches>,
     damaged_blocks: Mutex<BTreeSet<(Epoch, Height)>>,
     damaged_pages: Mutex<BTreeSet<(TableId, u64)>>,
     /// Of each of those two queues.
@@ -157,13 +157,13 @@ impl Ledger {
             durable_size: Mutex::new(DurableSize::new(index.size())),
             envelopes: EnvelopeIndex::new(index.size(), index.epochs.get_envelope_format()),
             key_window: KeyWindow::default(),
-            index: RwLock::new(index),
+            index: BargingRwLock::new(index),
             files,
             snapshot_bounds: Mutex::new(snapshot_bounds),
             page_cache,
             header_cache,
             times: LedgerTimes::default(),
-            recent_batches: RwLock::default(),
+            recent_batches: BargingRwLock::default(),
             damaged_blocks: Mutex::default(),
             damaged_pages: Mutex::default(),
             max_queued_repairs,
