@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::encoding::{decode, encode_into};
+use smallvec::SmallVec;
 
 use super::TableId;
 use super::files::PAGE_CONTENT_BYTES;
@@ -52,18 +53,23 @@ impl TableId {
         (PAGE_CONTENT_BYTES / self.get_row_bytes()) as u64
     }
 
-    /// Decodes those of `rows` that lie in `content`, the start of page number `page`.
-    pub fn decode_rows<Row: BorshDeserialize>(
+    /// Returns the encodings of those of `rows` that lie in `content`, the start of page number `page`.
+    pub fn slice_rows<'page>(
         self,
         page: u64,
-        content: &[u8],
+        content: &'page [u8],
         rows: &Range<u64>,
-    ) -> impl Iterator<Item = Row> {
-        let first_row = page * self.get_rows_per_page();
-        content[..content.len().min(PAGE_CONTENT_BYTES)]
+    ) -> &'page [u8] {
+        let (first_row, row_bytes) = (page * self.get_rows_per_page(), self.get_row_bytes());
+        let row_count = (content.len().min(PAGE_CONTENT_BYTES) / row_bytes) as u64;
+        let get_offset =
+            |row: u64| row.saturating_sub(first_row).min(row_count) as usize * row_bytes;
+        &content[get_offset(rows.start)..get_offset(rows.end)]
+    }
+
+    pub fn decode_rows<Row: BorshDeserialize>(self, encoded: &[u8]) -> impl Iterator<Item = Row> {
+        encoded
             .chunks_exact(self.get_row_bytes())
-            .take(rows.end.saturating_sub(first_row) as usize)
-            .skip(rows.start.saturating_sub(first_row) as usize)
             .map(|row| decode(row).expect("every byte string of the row's length is a row"))
     }
 }
@@ -102,8 +108,8 @@ impl Table {
         self.state.full_page_count - self.recent_pages.len() as u64
     }
 
-    /// Returns the suffix of `rows`, which count from `first_row`, that is in memory.
-    pub fn get_recent_rows<Row: BorshDeserialize>(&self, rows: &Range<u64>) -> Vec<Row> {
+    /// Returns the encoded suffix of `rows`, which count from `first_row`, that is in memory.
+    pub fn copy_recent_rows(&self, rows: &Range<u64>) -> Vec<u8> {
         assert!(
             self.first_row + rows.end <= self.get_row_count(),
             "rows {rows:?} exceed {:?}",
@@ -116,7 +122,8 @@ impl Table {
             Some(content) => &content[..],
             None => &self.state.partial_page,
         };
-        pages.flat_map(|page| self.id.decode_rows(page, get_content(page), rows)).collect()
+        let slices = pages.map(|page| self.id.slice_rows(page, get_content(page), rows));
+        SmallVec::<[_; 4]>::from_iter(slices).concat()
     }
 
     pub fn get_unwritten_page_count(&self) -> u64 {

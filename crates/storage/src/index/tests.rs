@@ -26,7 +26,8 @@ fn rows_above_32_bits_keep_their_values_and_addresses() {
             jump_row: count,
         });
     }
-    let rows: Vec<SubmissionRow> = table.get_recent_rows(&(first_row + 90..first_row + 199));
+    let encoded = table.copy_recent_rows(&(first_row + 90..first_row + 199));
+    let rows: Vec<SubmissionRow> = TableId::Submissions.decode_rows(&encoded).collect();
     assert!(rows.iter().map(|row| row.first_position.0).eq(LARGE_COUNT + 90..LARGE_COUNT + 199));
     assert_eq!(table.get_unwritten_pages().first_page, LARGE_COUNT);
 }

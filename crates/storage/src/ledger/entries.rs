@@ -308,12 +308,15 @@ impl LedgerReader<'_> {
         self,
         positions: Range<u64>,
     ) -> Result<Vec<SubmissionRow>, StorageError> {
-        let mut rows: Vec<SubmissionRow> =
-            self.read_rows(TableId::Submissions, self.find_submission_rows(&positions)?)?;
-        rows.retain(|row| {
-            row.get_end_position() > positions.start && row.first_position.0 < positions.end
-        });
-        Ok(rows)
+        let id = TableId::Submissions;
+        let encoded = self.read_encoded_rows(id, self.find_submission_rows(&positions)?)?;
+        let precedes = |row: &&[u8]| {
+            id.decode_rows(row).all(|it: SubmissionRow| it.get_end_position() <= positions.start)
+        };
+        let skipped_count =
+            Vec::from_iter(encoded.chunks(id.get_row_bytes())).partition_point(precedes);
+        let rows = id.decode_rows(&encoded[skipped_count * id.get_row_bytes()..]);
+        Ok(rows.take_while(|row: &SubmissionRow| row.first_position.0 < positions.end).collect())
     }
 
     /// The newest submission of a stream for which `is_beyond`, a monotonic predicate, is false.

@@ -70,30 +70,40 @@ impl<'read> LedgerReader<'read> {
         id: TableId,
         rows: Range<u64>,
     ) -> Result<Vec<Row>, StorageError> {
+        Ok(id.decode_rows(&self.read_encoded_rows(id, rows)?).collect())
+    }
+
+    /// The committer waits for the index's lock, so this only copies bytes while it has it.
+    pub(super) fn read_encoded_rows(
+        self,
+        id: TableId,
+        rows: Range<u64>,
+    ) -> Result<Vec<u8>, StorageError> {
         let index = self.ledger.index.read();
         let table = index.get_table(id);
         assert!(rows.start >= table.first_row, "rows {rows:?} precede {id:?}");
         let rows = rows.start - table.first_row..rows.end - table.first_row;
-        let recent_rows = table.get_recent_rows(&rows);
+        let recent_rows = table.copy_recent_rows(&rows);
         drop(index);
-        let rows = rows.start..rows.end - recent_rows.len() as u64;
+        let rows = rows.start..rows.end - (recent_rows.len() / id.get_row_bytes()) as u64;
         if rows.is_empty() {
             return Ok(recent_rows);
         }
         let pages = rows.start / id.get_rows_per_page()..rows.end.div_ceil(id.get_rows_per_page());
-        let mut decoded = Vec::with_capacity((rows.end - rows.start) as usize + recent_rows.len());
+        let stored_bytes = (rows.end - rows.start) as usize * id.get_row_bytes();
+        let mut encoded = Vec::with_capacity(stored_bytes + recent_rows.len());
         for page in pages.clone() {
             let Some(content) = self.ledger.page_cache.get(&(self.ledger.tiers().part, id, page))
             else {
                 for (page, content) in (page..).zip(self.load_pages(id, page..pages.end)?) {
-                    decoded.extend(id.decode_rows(page, &content, &rows));
+                    encoded.extend_from_slice(id.slice_rows(page, &content, &rows));
                 }
                 break;
             };
-            decoded.extend(id.decode_rows(page, &content, &rows));
+            encoded.extend_from_slice(id.slice_rows(page, &content, &rows));
         }
-        decoded.extend(recent_rows);
-        Ok(decoded)
+        encoded.extend_from_slice(&recent_rows);
+        Ok(encoded)
     }
 
     fn load_pages(self, id: TableId, pages: Range<u64>) -> Result<Vec<Arc<[u8]>>, StorageError> {
