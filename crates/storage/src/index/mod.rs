@@ -181,6 +181,7 @@ impl Index {
             self.epochs = Arc::new(state.epochs().clone());
         }
         assert_eq!(&self.frontier, state.frontier(), "the index differs from the execution");
+        self.recent_tree.record_commit();
         self.certificate = Some(commit.certificate.clone());
         self.close_state = state.close_state();
     }
