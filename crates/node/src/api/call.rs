@@ -34,6 +34,7 @@ pub struct ServedLedger {
     pub status: SharedStatus,
     pub committed_size: CommittedSize,
     pub read_pool: ReadPool,
+    pub append_read_pool: ReadPool,
     pub security: Arc<SecurityRecorder>,
     pub key_holders: Arc<KeyHolders>,
     pub blocked_keys: Arc<BlockedKeys>,
@@ -54,12 +55,12 @@ impl ServedLedger {
 
     async fn read_in_pool<T: Send + 'static>(
         &self,
+        pool: &ReadPool,
         permit: ReadPermit,
         read: impl FnOnce(LedgerReader<'_>) -> Result<T, StorageError> + Send + 'static,
     ) -> Result<T, Status> {
         let ledger = self.ledger.clone();
-        let result = self
-            .read_pool
+        let result = pool
             .run_read(permit, move |is_awaited| read(ledger.get_interruptible_reader(is_awaited)));
         let result = result.await.ok_or_else(|| Status::internal("the read panicked"))?;
         result.map_err(convert_storage_error)
@@ -243,7 +244,11 @@ impl<Role: CallerRole> Call<Role> {
             // In this order, a backlog of reads holds no memory that a read from memory needs.
             let permit = caller.reads.acquire_permit().await;
             let reservation = caller.responses.wait_for_charge(max_bytes).await;
-            served.read_in_pool(permit, move |reader| Ok((read(reader)?, reservation))).await
+            served
+                .read_in_pool(&served.read_pool, permit, move |reader| {
+                    Ok((read(reader)?, reservation))
+                })
+                .await
         }));
         let (value, _) = task.await.map_err(|error| Status::internal(error.to_string()))??;
         self.check_role().map(|()| value)
@@ -263,7 +268,7 @@ impl<Role: CallerRole> Call<Role> {
         }
     }
 
-    /// Like [`Call::read_briefly`], and never waits for the caller's reads or their responses.
+    /// Like [`Call::read_briefly`], and never waits for a client's reads or their responses.
     pub async fn read_for_append<T: Send + 'static>(
         &self,
         read: impl Read<T>,
@@ -271,9 +276,8 @@ impl<Role: CallerRole> Call<Role> {
         match self.read_from_memory(&read)? {
             Some(value) => Ok(value),
             None => {
-                self.served
-                    .read_in_pool(self.caller.reads_for_appends.acquire_permit().await, read)
-                    .await
+                let permit = self.caller.reads_for_appends.acquire_permit().await;
+                self.served.read_in_pool(&self.served.append_read_pool, permit, read).await
             }
         }
     }

@@ -36,6 +36,8 @@ const CONNECTION_COST_BYTES: usize = 32 << 10;
 const TLS_SEND_BUFFER_BYTES: usize = 32 << 10;
 /// How many of one key's reads use the disk at a time.
 const MAX_READS_PER_KEY: usize = 8;
+/// The same for the proofs of its appends. Each is half of its pool's threads.
+const MAX_APPEND_READS_PER_KEY: usize = 4;
 
 /// The client of one connection.
 pub struct Caller {
@@ -111,7 +113,7 @@ impl ConnectionTable {
                 requests: Account::open(&self.memory),
                 responses: Account::open(&self.memory),
                 reads: ReadShare::new(MAX_READS_PER_KEY),
-                reads_for_appends: ReadShare::new(MAX_READS_PER_KEY),
+                reads_for_appends: ReadShare::new(MAX_APPEND_READS_PER_KEY),
             })
         });
         let caller = Arc::new(Caller { source, limits: limits.clone() });

@@ -1,27 +1,36 @@
 //! The threads on which clients' reads use the disk. They run nothing else, and at a lower priority
 //! than the node's other threads, so no vote, verification or catch-up waits behind a read.
 
+use std::collections::VecDeque;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::thread;
+use std::thread::{self, Thread};
 
-use crossbeam_channel::Sender;
+use nuvale_types::BargingMutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 /// Each has one read of the disk in progress, so this is also the queue depth of reads.
 const THREAD_COUNT: usize = 16;
+/// For the proofs that appends need, which wait behind no other read.
+const APPEND_THREAD_COUNT: usize = 8;
 /// Against a thread of the default priority, a read gets a quarter of a contended core. Less
 /// would delay commits, which wait for a read that is preempted while it has the index locked.
 const NICE_INCREMENT: i32 = 5;
 
 type Job = Box<dyn FnOnce() + Send>;
 
-/// Dropping it ends the threads.
-pub struct ReadPool {
-    /// Each job holds a permit of its key, which bounds the queue.
-    jobs: Sender<Job>,
+#[derive(Default)]
+struct Queue {
+    /// Each job holds a permit of its key, which bounds their number.
+    jobs: VecDeque<Job>,
+    /// The last gets the next job. Each thread that runs jobs retains several MiB of the allocator's pages.
+    idle_threads: Vec<Thread>,
+    is_closed: bool,
 }
+
+/// Dropping it ends the threads.
+pub struct ReadPool(Arc<BargingMutex<Queue>>);
 
 /// How many jobs of one key are queued or running at a time. The others wait outside the pool's
 /// queue, so keys take turns, however many reads each has pending.
@@ -45,17 +54,31 @@ impl ReadPool {
         Self::start_threads(THREAD_COUNT)
     }
 
+    pub fn start_for_appends() -> io::Result<Self> {
+        Self::start_threads(APPEND_THREAD_COUNT)
+    }
+
     fn start_threads(thread_count: usize) -> io::Result<Self> {
-        let (jobs, receiver) = crossbeam_channel::unbounded::<Job>();
+        let pool = Self(Arc::default());
         for _ in 0..thread_count {
-            let receiver = receiver.clone();
+            let queue = pool.0.clone();
             thread::Builder::new().name("read".into()).spawn(move || {
                 lower_thread_priority();
-                // The panic hook reports a panic, and the call that waits for the job fails.
-                receiver.iter().for_each(|job| _ = catch_unwind(AssertUnwindSafe(job)));
+                while let Some(job) = wait_for_job(&queue) {
+                    // The panic hook reports a panic, and the call that waits for the job fails.
+                    catch_unwind(AssertUnwindSafe(job)).ok();
+                }
             })?;
         }
-        Ok(Self { jobs })
+        Ok(pool)
+    }
+
+    fn queue_job(&self, job: Job) {
+        let mut queue = self.0.lock();
+        queue.jobs.push_back(job);
+        let idle_thread = queue.idle_threads.pop();
+        drop(queue);
+        idle_thread.iter().for_each(Thread::unpark);
     }
 
     /// Runs `read`, whose argument tells it whether this future is still waiting for the result.
@@ -74,8 +97,32 @@ impl ReadPool {
             }
             drop(permit);
         };
-        self.jobs.send(Box::new(job)).ok()?;
+        self.queue_job(Box::new(job));
         result.await.ok()
+    }
+}
+
+impl Drop for ReadPool {
+    fn drop(&mut self) {
+        let mut queue = self.0.lock();
+        queue.is_closed = true;
+        queue.idle_threads.iter().for_each(Thread::unpark);
+    }
+}
+
+/// Returns `None` once the pool is dropped.
+fn wait_for_job(queue: &BargingMutex<Queue>) -> Option<Job> {
+    let own_thread = thread::current();
+    loop {
+        let mut queue = queue.lock();
+        // `park` can return without a wake-up.
+        queue.idle_threads.retain(|thread| thread.id() != own_thread.id());
+        if queue.is_closed || !queue.jobs.is_empty() {
+            return queue.jobs.pop_front();
+        }
+        queue.idle_threads.push(own_thread.clone());
+        drop(queue);
+        thread::park();
     }
 }
 
