@@ -3,8 +3,10 @@
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context as _, anyhow};
+use nuvale_api::turn_pacer::pace_turns;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -44,10 +46,16 @@ pub struct ConnectionThreads {
 }
 
 impl ConnectionThreads {
-    pub fn start(name: &'static str, thread_count: usize) -> io::Result<Self> {
+    pub fn start(
+        name: &'static str,
+        thread_count: usize,
+        turn_interval: Duration,
+    ) -> io::Result<Self> {
         let stop = CancellationToken::new();
         let start_thread = |_| {
-            let runtime = Builder::new_current_thread().thread_name(name).enable_all().build()?;
+            let mut builder = Builder::new_current_thread();
+            let runtime =
+                pace_turns(&mut builder, turn_interval).thread_name(name).enable_all().build()?;
             let (handle, stop) = (runtime.handle().clone(), stop.clone());
             std::thread::Builder::new().name(name.into()).spawn(move || {
                 runtime.block_on(stop.cancelled());

@@ -4,7 +4,9 @@
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::BytesMut;
 use foldhash::HashMap;
@@ -15,6 +17,7 @@ use nuvale_api::framing::{
     Answer, MAX_FRAMED_QUERY_BYTES, MAX_PIPELINED_READS, MessageCodec, Query,
 };
 use nuvale_api::proto::{FramedReadRequest, FramedReadResponse};
+use nuvale_api::turn_pacer::record_request;
 use tokio_util::codec::Framed;
 use tonic::Status;
 
@@ -26,14 +29,16 @@ use super::{envelopes, read};
 use crate::budget::Charge;
 use crate::threads::ConnectionThreads;
 
-const THREAD_COUNT: usize = 4;
+/// Each answers about 25,000 reads a second.
+const THREAD_COUNT: usize = 2;
+const TURN_INTERVAL: Duration = Duration::from_millis(1);
 /// A connection lets the others of its thread run after this many requests.
 const REQUESTS_PER_TURN: usize = 64;
 /// A longer write buffer is released once it is empty.
 const MAX_IDLE_BUFFER_BYTES: usize = 16 << 10;
 
 pub fn start_read_threads() -> io::Result<ConnectionThreads> {
-    let threads = ConnectionThreads::start("read-network", THREAD_COUNT)?;
+    let threads = ConnectionThreads::start("read-network", THREAD_COUNT, TURN_INTERVAL)?;
     threads.call_on_each_thread(lower_thread_priority);
     Ok(threads)
 }
@@ -42,6 +47,7 @@ pub async fn serve_framed_reads(
     served: Arc<ServedLedger>,
     mut connection: ClientConnection,
 ) -> io::Result<()> {
+    static SESSION_COUNT: AtomicUsize = AtomicUsize::new(0);
     connection.move_to_current_runtime()?;
     let caller = connection.caller.clone();
     let mut frames = Framed::new(connection, MessageCodec::new(MAX_FRAMED_QUERY_BYTES));
@@ -50,6 +56,7 @@ pub async fn serve_framed_reads(
     let (reads, cancellations) = Default::default();
     let charge = caller.responses.create_empty_charge();
     let mut session = Session {
+        index: SESSION_COUNT.fetch_add(1, Ordering::Relaxed),
         served,
         caller,
         frames,
@@ -82,6 +89,7 @@ async fn answer_query(call: Call, query: Query) -> Result<Answer, Status> {
 }
 
 struct Session {
+    index: usize,
     served: Arc<ServedLedger>,
     caller: Arc<Caller>,
     frames: Framed<ClientConnection, MessageCodec<FramedReadRequest>>,
@@ -140,6 +148,7 @@ impl Session {
     }
 
     fn handle_request(&mut self, frame: FramedReadRequest) -> io::Result<()> {
+        record_request(self.index);
         let FramedReadRequest { request_id, query } = frame;
         let Some(query) = query else {
             self.cancellations.get(&request_id).inspect(|read| read.abort());
