@@ -236,8 +236,9 @@ fn run_jobs(
 
         // A thread that fails drops its sender without sending, and returns its error below.
         if ready.iter().count() == jobs.len() {
-            let (clock, start_cpu_time) =
-                (Clock { start: context.options.choose_start()? }, get_process_cpu_time());
+            let thread_count = jobs.iter().filter(|job| matches!(job, Job::Append(_))).count();
+            let clock = Clock::new(context.options.choose_start()?, thread_count);
+            let start_cpu_time = get_process_cpu_time();
             clock_sender.send_replace(Some(clock));
             on_start(clock.start);
             collector.collect_batches(&batches, clock, show_progress);

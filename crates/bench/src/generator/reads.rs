@@ -5,14 +5,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use nuvale_api::timer::PreciseTimer;
+use nuvale_api::turn_pacer::record_request;
 use nuvale_client::{Client, Error};
 use nuvale_types::Position;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand_distr::Exp1;
+use tokio::sync::mpsc;
 
-use super::clock::MIN_DISPATCH_INTERVAL_NS;
 use super::recorder::{PendingEntries, Recorder, SharedRecorder};
 use crate::schedule::convert_to_ns;
 
@@ -60,18 +61,21 @@ impl Session {
             return record_latency(recorder, request.kind, self.timeout_ns);
         }
         recorder.pending_read_count += 1;
-        let session = self.clone();
-        tokio::spawn(async move {
-            let result = session.read_pages(request).await;
-            let mut recorder = session.recorder.lock();
-            recorder.pending_read_count -= 1;
-            let mut latency_ns = recorder.clock.get_time_ns() - request.scheduled_ns;
-            if let Err(error) = result {
-                recorder.record_failed_read(&error);
-                latency_ns = latency_ns.max(session.timeout_ns);
-            }
-            record_latency(&mut recorder, request.kind, latency_ns);
-        });
+        // The runtime is gone only after the run.
+        recorder.read_requests.send((self.clone(), request)).ok();
+    }
+
+    async fn run_read(self: Arc<Self>, request: ReadRequest) {
+        record_request(self.local_index);
+        let result = self.read_pages(request).await;
+        let mut recorder = self.recorder.lock();
+        recorder.pending_read_count -= 1;
+        let mut latency_ns = recorder.clock.get_time_ns() - request.scheduled_ns;
+        if let Err(error) = result {
+            recorder.record_failed_read(&error);
+            latency_ns = latency_ns.max(self.timeout_ns);
+        }
+        record_latency(&mut recorder, request.kind, latency_ns);
     }
 
     async fn read_pages(&self, request: ReadRequest) -> Result<(), Error> {
@@ -94,6 +98,15 @@ impl Session {
                 return Ok(());
             }
         }
+    }
+}
+
+pub type QueuedRead = (Arc<Session>, ReadRequest);
+
+/// Spawns the reads on their own thread, so that a burst of receipts does not hold up the SDK's writers.
+pub async fn spawn_queued_reads(mut requests: mpsc::UnboundedReceiver<QueuedRead>) {
+    while let Some((session, request)) = requests.recv().await {
+        tokio::spawn(session.run_read(request));
     }
 }
 
@@ -147,7 +160,7 @@ impl ScheduledReads {
                 self.start_read(&mut recorder.lock(), convert_to_ns(time_s));
                 time_s += self.draw_gap_s();
             }
-            earliest_ns = now_ns + MIN_DISPATCH_INTERVAL_NS;
+            earliest_ns = now_ns + clock.dispatch_interval_ns;
         }
     }
 

@@ -8,10 +8,11 @@ use nuvale_client::{AppendError, CommittedEntry, Error, Page, Rejection};
 use nuvale_types::{BargingMutex, CommitPath, VerifiedCertificate};
 use parking_lot::Mutex;
 use slab::Slab;
+use tokio::sync::mpsc::UnboundedSender;
 
 use super::clock::Clock;
 use super::collector::RecordBatch;
-use super::reads::AcknowledgedEntries;
+use super::reads::{AcknowledgedEntries, QueuedRead};
 use crate::history::{Append, Fingerprint, Outcome, Read, Record};
 use crate::statistics::Observed;
 
@@ -37,6 +38,8 @@ pub struct Recorder {
     pub observed: Observed,
     pub pending_entries: Vec<PendingEntries>,
     pub pending_read_count: usize,
+    /// `pending_read_count` bounds the queue.
+    pub read_requests: UnboundedSender<QueuedRead>,
     pub acknowledged_entries: AcknowledgedEntries,
     batch: RecordBatch,
     batches: Sender<RecordBatch>,
@@ -44,12 +47,13 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(batches: Sender<RecordBatch>) -> Self {
+    pub fn new(batches: Sender<RecordBatch>, read_requests: UnboundedSender<QueuedRead>) -> Self {
         Self {
-            clock: Clock { start: Instant::now() },
+            clock: Clock::new(Instant::now(), 1),
             observed: Observed { thread_count: 1, ..Observed::default() },
             pending_entries: Vec::new(),
             pending_read_count: 0,
+            read_requests,
             acknowledged_entries: AcknowledgedEntries::default(),
             batch: RecordBatch::default(),
             batches,

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use nuvale_api::turn_pacer::get_sleep_duration;
 use tokio::runtime::Handle;
 use tokio::time::sleep_until;
 
@@ -15,7 +16,9 @@ const MAX_UTILIZATION: f64 = 0.85;
 /// waits for a core counts too. Never returns.
 pub async fn record_saturation(clock: Clock, recorder: SharedRecorder) {
     let metrics = Handle::current().metrics();
-    let take_sample = || (Instant::now(), metrics.worker_total_busy_duration(0));
+    let get_busy_time =
+        || metrics.worker_total_busy_duration(0).saturating_sub(get_sleep_duration());
+    let take_sample = || (Instant::now(), get_busy_time());
     sleep_until(clock.start.into()).await;
     let (mut start, mut start_busy_time) = take_sample();
     for second_index in 0.. {
@@ -24,7 +27,8 @@ pub async fn record_saturation(clock: Clock, recorder: SharedRecorder) {
         // After a stall of seconds, the samples follow each other at once.
         let is_late = end >= clock.start + Duration::from_secs(second_index + 2);
         if is_late
-            || (end_busy_time - start_busy_time).div_duration_f64(end - start) > MAX_UTILIZATION
+            || end_busy_time.saturating_sub(start_busy_time).div_duration_f64(end - start)
+                > MAX_UTILIZATION
         {
             recorder.lock().observed.saturated_seconds.insert(second_index);
         }
@@ -43,8 +47,10 @@ mod tests {
 
     #[tokio::test]
     async fn a_second_in_which_the_thread_never_waits_is_saturated() {
-        let recorder = Arc::new(BargingMutex::new(Recorder::new(crossbeam_channel::unbounded().0)));
-        let clock = Clock { start: Instant::now() };
+        let read_requests = tokio::sync::mpsc::unbounded_channel().0;
+        let recorder = Recorder::new(crossbeam_channel::unbounded().0, read_requests);
+        let recorder = Arc::new(BargingMutex::new(recorder));
+        let clock = Clock::new(Instant::now(), 1);
         tokio::spawn(record_saturation(clock, recorder.clone()));
         while clock.start.elapsed() < Duration::from_millis(1100) {
             std::thread::sleep(Duration::from_millis(10));
