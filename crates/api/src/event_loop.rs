@@ -15,15 +15,7 @@ const MAX_EVENTS_PER_TURN: usize = 1024;
 struct Queue<Message> {
     messages: Vec<Message>,
     is_owner_blocked: bool,
-    /// See [`EventLoop::defer_messages`].
-    is_deferred: fn(&Message) -> bool,
     is_closed: bool,
-}
-
-impl<Message> Queue<Message> {
-    fn new(is_closed: bool) -> Self {
-        Self { messages: Vec::new(), is_owner_blocked: false, is_deferred: |_| false, is_closed }
-    }
 }
 
 /// Sends messages to an [`EventLoop`]. The senders bound their number. A message costs a system call
@@ -43,9 +35,8 @@ impl<Message> Mailbox<Message> {
         if queue.is_closed {
             return;
         }
-        let is_deferred = (queue.is_deferred)(&message);
         queue.messages.push(message);
-        if !is_deferred && std::mem::take(&mut queue.is_owner_blocked) {
+        if std::mem::take(&mut queue.is_owner_blocked) {
             drop(queue);
             waker.wake().expect("the waker's descriptor is open");
         }
@@ -80,7 +71,7 @@ pub struct EventLoop<Message> {
 impl<Message> EventLoop<Message> {
     pub fn new() -> io::Result<Self> {
         let poll = Poll::new()?;
-        let queue = Queue::new(false);
+        let queue = Queue { messages: Vec::new(), is_owner_blocked: false, is_closed: false };
         Ok(Self {
             mailbox: Mailbox(Arc::new((
                 queue.into(),
@@ -99,12 +90,6 @@ impl<Message> EventLoop<Message> {
 
     pub fn get_registry(&self) -> &Registry {
         self.poll.registry()
-    }
-
-    /// The messages that satisfy `is_deferred` do not wake the next [`EventLoop::wait_for_events`], which should
-    /// have a near deadline. It still returns them.
-    pub fn defer_messages(&mut self, is_deferred: fn(&Message) -> bool) {
-        self.mailbox.0.0.lock().is_deferred = is_deferred;
     }
 
     /// Adds all that is ready to `events`. Blocks until there is something, or at most until `deadline`.
@@ -128,7 +113,6 @@ impl<Message> EventLoop<Message> {
         }
         let mut queue = self.mailbox.0.0.lock();
         queue.is_owner_blocked = false;
-        queue.is_deferred = |_| false;
         events.extend(queue.messages.drain(..).map(LoopEvent::Message));
         drop(queue);
         events.extend(self.events.iter().filter(|event| event.token() != INTERNAL_TOKEN).map(
@@ -159,7 +143,8 @@ impl<Message> EventLoop<Message> {
 
 impl<Message> Drop for EventLoop<Message> {
     fn drop(&mut self) {
-        let queue = std::mem::replace(&mut *self.mailbox.0.0.lock(), Queue::new(true));
+        let closed = Queue { messages: Vec::new(), is_owner_blocked: false, is_closed: true };
+        let queue = std::mem::replace(&mut *self.mailbox.0.0.lock(), closed);
         drop(queue);
     }
 }
@@ -177,23 +162,6 @@ mod tests {
             event_loop.wait_for_events(None, &mut events);
         }
         assert!(matches!(events.last(), Some(LoopEvent::Message(99_999))));
-    }
-
-    #[test]
-    fn a_deferred_message_arrives_with_the_next_other_one() {
-        let (mut event_loop, mut events) = (EventLoop::new().unwrap(), Vec::new());
-        let mailbox = event_loop.get_mailbox();
-        event_loop.defer_messages(|index| *index == 0);
-        std::thread::spawn(move || {
-            while !mailbox.0.0.lock().is_owner_blocked {
-                std::thread::yield_now();
-            }
-            mailbox.send_message(0);
-            std::thread::sleep(Duration::from_millis(20));
-            mailbox.send_message(1);
-        });
-        event_loop.wait_for_events(None, &mut events);
-        assert!(matches!(events[..], [LoopEvent::Message(0), LoopEvent::Message(1)]));
     }
 
     #[test]

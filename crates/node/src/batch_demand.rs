@@ -18,11 +18,9 @@ impl BatchDemand {
         Self { node_id, is_urgent: Arc::default() }
     }
 
-    /// Call it after each turn of the consensus thread. Returns whether batches are urgent.
-    pub fn publish_status(&self, status: &Status) -> bool {
-        let is_urgent = status.leader_id == self.node_id || status.has_pending_blocks;
-        self.set_urgent(is_urgent);
-        is_urgent
+    /// Call it after each turn of the consensus thread.
+    pub fn publish_status(&self, status: &Status) {
+        self.set_urgent(status.leader_id == self.node_id || status.has_pending_blocks);
     }
 
     fn set_urgent(&self, is_urgent: bool) {
