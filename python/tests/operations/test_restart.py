@@ -1,6 +1,7 @@
 """What a node with default settings says about a healthy cluster while it returns to it."""
 
 import json
+import os
 import signal
 from typing import Any
 
@@ -16,7 +17,7 @@ def fill_ledger(cluster: LocalCluster, entry_count: int) -> None:
     """Appends through node 0, and waits until the ledger counts as idle."""
     writer = cluster.create_client(pinned_node=0).open_stream()
     for _ in range(100):
-        writer.append_many([bytes(ENTRY_BYTES)] * (entry_count // 100))
+        writer.append_many([os.urandom(ENTRY_BYTES) for _ in range(entry_count // 100)])
     for node_id in cluster.node_ids:
         cluster.wait_for_metric(node_id, ("nuvale_committed_size",), entry_count)
     wait_until(lambda: cluster.get_metrics(1)["nuvale_append_rate",], "the appends have a rate")
