@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
+use crate::identities::HeldKey;
 use crate::votes::check_order;
 use crate::{
     BlockRef, CertifierSpan, Checkpoint, ClientRole, CommitRule, Configuration, ConfigurationError,
@@ -27,6 +28,8 @@ pub struct Committee {
     follows_recovery: bool,
     /// Built at the first lookup, which most ended epochs never get.
     clients: OnceLock<ClientIndex>,
+    /// C7: those that the previous epoch lists, and this one does not.
+    pub(crate) retired_keys: Arc<OnceLock<Vec<HeldKey>>>,
 }
 
 /// A node keeps every epoch's record, so its committee has no second copy of the configuration.
@@ -103,6 +106,7 @@ impl Committee {
             },
             follows_recovery: false,
             clients: OnceLock::new(),
+            retired_keys: Arc::default(),
             configuration,
         }
     }
@@ -110,7 +114,8 @@ impl Committee {
     /// C12: a copy for `epoch`, which has the same certifiers. For another epoch than this one, its clients
     /// and its genesis block are unknown, so it serves only to verify signatures of nodes and operators.
     pub(crate) fn copy_for_epoch(&self, epoch: Epoch) -> Self {
-        Self { epoch, configuration: self.configuration.clone(), clients: OnceLock::new(), ..*self }
+        let (configuration, retired_keys) = (self.configuration.clone(), self.retired_keys.clone());
+        Self { epoch, configuration, clients: OnceLock::new(), retired_keys, ..*self }
     }
 
     pub(crate) fn mark_recovery(self) -> Self {

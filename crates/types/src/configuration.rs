@@ -120,6 +120,8 @@ pub enum ConfigurationError {
     DuplicateNode(NodeId),
     #[error("key {0} is listed twice")]
     DuplicateKey(String),
+    #[error("key {0} is no Ed25519 public key")]
+    InvalidKey(PublicKey),
     #[error("member {member_id}: {problem}")]
     InvalidMember { member_id: MemberId, problem: &'static str },
     #[error("two members have the name {0:?}")]
@@ -197,12 +199,21 @@ impl Configuration {
         self.validate_ids()?;
         self.validate_members()?;
         self.validate_addresses()?;
-        let node_keys = self.iter_all_nodes().flat_map(|node| [&node.enclave_key, &node.host_key]);
-        let keys = node_keys.chain(self.iter_clients().map(|(_, key)| key));
-        match find_duplicate(keys.map(PublicKey::as_bytes)) {
+        match find_duplicate(self.iter_keys().map(PublicKey::as_bytes)) {
             Some(key) => Err(ConfigurationError::DuplicateKey(const_hex::encode(key))),
             None => Ok(()),
         }
+    }
+
+    fn iter_keys(&self) -> impl Iterator<Item = &PublicKey> {
+        let node_keys = self.iter_all_nodes().flat_map(|node| [&node.enclave_key, &node.host_key]);
+        node_keys.chain(self.iter_clients().map(|(_, key)| key))
+    }
+
+    /// The check that [`PublicKey`] defers, for a configuration that is to enter a ledger.
+    pub fn validate_key_points(&self) -> Result<(), ConfigurationError> {
+        let invalid = self.iter_keys().find(|key| key.validate_point().is_err());
+        invalid.map_or(Ok(()), |key| Err(ConfigurationError::InvalidKey(*key)))
     }
 
     fn validate_counts(&self) -> Result<(), ConfigurationError> {

@@ -109,6 +109,7 @@ impl ConfigurationChange {
             return Err(ConfigurationError::OmittedMembers.into());
         }
         self.validate_link(committee, false)?;
+        self.configuration.validate_key_points()?;
         Ok(self.configuration.validate_proved_fields()?)
     }
 

@@ -3,18 +3,19 @@
 //! Entries name their member by ID, and evidence and certificates name their nodes by ID. Whoever
 //! took over an ID would read the former member's payloads, or carry the former node's evidence.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
 use crate::{
-    Configuration, ConfigurationError, Epoch, EpochChain, Member, MemberId, NodeId, NodeIdentity,
-    Position,
+    Committee, Configuration, ConfigurationError, Epoch, EpochChain, Member, MemberId, NodeId,
+    NodeIdentity, Position,
 };
 
 /// Whose key a key is, and what for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum KeyHolder {
+pub(crate) enum KeyHolder {
     Host(NodeId),
     Enclave(NodeId),
     Member(MemberId),
@@ -33,11 +34,10 @@ impl fmt::Display for KeyHolder {
     }
 }
 
+pub(crate) type HeldKey = (KeyHolder, [u8; 32]);
+
 /// Omits the members that `checked` has at the same index.
-fn list_keys<'keys>(
-    configuration: &'keys Configuration,
-    checked: &[Arc<Member>],
-) -> BTreeSet<(KeyHolder, &'keys [u8; 32])> {
+fn list_keys(configuration: &Configuration, checked: &[Arc<Member>]) -> BTreeSet<HeldKey> {
     let nodes = configuration.iter_all_nodes().flat_map(|node| {
         [
             (KeyHolder::Host(node.id), &node.host_key),
@@ -51,7 +51,23 @@ fn list_keys<'keys>(
         .filter(|(index, member)| !checked.get(*index).is_some_and(|it| Arc::ptr_eq(it, member)))
         .flat_map(|(_, it)| it.iter_keys().map(|key| (KeyHolder::Member(it.id), key)));
     let keys = nodes.chain(auditors).chain(operators).chain(members);
-    keys.map(|(holder, key)| (holder, key.as_bytes())).collect()
+    keys.map(|(holder, key)| (holder, *key.as_bytes())).collect()
+}
+
+/// The keys that `old` lists and `new` does not. Two complete and consecutive epochs are compared only once.
+fn list_retired_keys<'new>(old: &Committee, new: &'new Committee) -> Cow<'new, [HeldKey]> {
+    let [old_members, new_members] = [old, new].map(|it| &it.configuration().members);
+    let compare_keys = || {
+        let kept = list_keys(new.configuration(), old_members.as_shared());
+        Vec::from_iter(&list_keys(old.configuration(), new_members.as_shared()) - &kept)
+    };
+    match old.epoch().next() == new.epoch()
+        && old_members.is_complete()
+        && new_members.is_complete()
+    {
+        true => new.retired_keys.get_or_init(compare_keys).into(),
+        false => compare_keys().into(),
+    }
 }
 
 impl EpochChain {
@@ -67,11 +83,15 @@ impl EpochChain {
         let list_holders = |keys: &BTreeSet<_>| BTreeSet::from_iter(keys.iter().map(|(it, _)| *it));
         let mut added_holders: BTreeSet<KeyHolder> =
             &list_holders(&added) - &list_holders(&current);
-        let (mut checked, mut has_gap) = (&[][..], false);
+        let (mut later, mut has_gap) = (None, false);
         for (age, committee) in self.iter_committees().rev().enumerate() {
             let (epoch, configuration) = (committee.epoch(), committee.configuration());
             has_gap |= epoch.0 + age as u64 != self.current().epoch().0;
-            let keys = list_keys(configuration, checked);
+            // A later epoch has covered the other keys.
+            let keys = match later.replace(committee) {
+                Some(later) => list_retired_keys(committee, later),
+                None => current.iter().copied().collect(),
+            };
             // The first epoch with a returning party has its last keys.
             for holder in
                 added_holders.extract_if(.., |holder| keys.iter().any(|it| it.0 == *holder))
@@ -87,13 +107,12 @@ impl EpochChain {
                     }
                 }
             }
-            for (holder, key) in &keys {
+            for (holder, key) in keys.iter() {
                 if let Some(new_holder) = added_keys.get(key) {
                     let (party, former_party) = (new_holder.to_string(), holder.to_string());
                     return Err(ConfigurationError::ReusedKey { party, former_party, epoch });
                 }
             }
-            checked = configuration.members.as_shared();
             has_gap |= !configuration.members.is_complete();
         }
         Ok(())

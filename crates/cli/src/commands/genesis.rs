@@ -52,6 +52,7 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     };
     genesis.validate().context("the parts do not form a valid configuration")?;
     genesis.validate_new_addresses(None).or_usage_error()?;
+    genesis.validate_key_points().or_usage_error()?;
     write_cluster_file(&arguments.output, &genesis).or_usage_error()?;
     print_progress(describe_quorums(&genesis));
     print_line(genesis.compute_digest())

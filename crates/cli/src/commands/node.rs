@@ -154,6 +154,7 @@ fn load_options(
 ) -> anyhow::Result<NodeOptions> {
     let (directory, node_id) = (location.get_directory(), location.node_id);
     let known_epochs = read_epochs(directory.get_cluster_file())?;
+    known_epochs.current().configuration().validate_key_points()?;
     for path in [directory.get_host_key_file(node_id), directory.get_enclave_key_file(node_id)] {
         nuvale_client::report_readable_secret(&path);
     }

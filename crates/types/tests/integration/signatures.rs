@@ -106,7 +106,28 @@ fn an_unreduced_scalar_is_rejected() {
 fn small_order_and_non_canonical_keys_are_rejected() {
     for bytes in list_small_order_encodings().into_iter().chain(list_unreduced_encodings()) {
         assert!(PublicKey::from_bytes(&bytes).is_err());
+        assert!(PublicKey::try_from(nuvale_types::Digest(bytes)).is_err());
     }
+}
+
+#[test]
+fn a_parsed_key_that_is_no_point_verifies_nothing_and_enters_no_change() {
+    use nuvale_types::encoding::{decode, encode};
+    use nuvale_types::{ConfigurationChange, ConfigurationError, Digest, fixtures};
+
+    let mut encodings = (2..=u8::MAX).map(|byte| [byte; 32]);
+    let bytes = encodings.find(|it| CompressedEdwardsY(*it).decompress().is_none()).unwrap();
+    let key = PublicKey::try_from(Digest(bytes)).unwrap();
+    for _ in 0..2 * nuvale_ed25519::MIN_USE_COUNT {
+        assert!(key.verify(b"message", &sign_with_seed(3).1).is_err());
+    }
+    assert!(decode::<PublicKey>(&encode(&key)).is_err());
+
+    let committee = fixtures::build_committee(4, 1);
+    let mut next = committee.configuration().clone();
+    next.members[0].key = key;
+    let result = ConfigurationChange::new(&committee, next).validate(&committee);
+    assert_eq!(result, Err(ConfigurationError::InvalidKey(key).into()));
 }
 
 #[test]
