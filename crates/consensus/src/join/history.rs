@@ -22,8 +22,7 @@ pub struct FalseSnapshotError(pub SnapshotId);
 #[derive(Clone, Debug)]
 pub struct HistoryFetcher {
     target: SnapshotId,
-    /// After the commits that were returned.
-    state: CommittedState,
+    /// Its state follows the commits that were returned.
     replay: Replay,
     blocks: BlockFetcher,
 }
@@ -38,14 +37,13 @@ impl HistoryFetcher {
         let tip_header = recovered.list_committed_blocks().last().map(|block| block.header);
         Self {
             target,
-            state: recovered.state.clone(),
             replay: Replay::new(recovered.state.clone()),
             blocks: start_fetcher(&recovered.state, tip_header),
         }
     }
 
     pub fn is_complete(&self) -> bool {
-        self.state.get_epoch_and_height() >= (self.target.epoch, self.target.height)
+        self.replay.state().get_epoch_and_height() >= (self.target.epoch, self.target.height)
     }
 
     /// Call it after each page, and about 20 times a second. `peers` are connected.
@@ -58,35 +56,28 @@ impl HistoryFetcher {
         if self.is_complete() {
             return Vec::new();
         }
-        let epoch = self.state.committee().epoch();
+        let epoch = self.replay.state().committee().epoch();
         let height = if epoch < self.target.epoch { Height(u64::MAX) } else { self.target.height };
         let requests = self.blocks.poll_requests(now, peers, height, bytes_per_second).into_iter();
         requests.map(|(peer, request)| (peer, JoinRequest::History { epoch, request })).collect()
     }
 
-    /// Returns the commits to store. The commit that reaches the snapshot's block is returned only if
-    /// executing the history gives that snapshot.
-    pub fn handle_page(
-        &mut self,
-        now: Timestamp,
-        sender: NodeId,
-        epoch: Epoch,
-        page: BlockPage,
-    ) -> Result<Vec<Commit>, FalseSnapshotError> {
-        let mut commits = Vec::new();
-        if epoch == self.state.committee().epoch() {
+    pub fn receive_page(&mut self, now: Timestamp, sender: NodeId, epoch: Epoch, page: BlockPage) {
+        if epoch == self.replay.state().committee().epoch() {
             self.blocks.handle_page(now, sender, page);
         }
-        while !self.is_complete()
-            && let Some(FetchedCommit { blocks, certificate }) = self.blocks.poll_commit()
+    }
+
+    /// Returns the next commits to store, until their batches reach `max_bytes`. The commit that reaches the
+    /// snapshot's block is returned only if executing the history gives that snapshot.
+    pub fn poll_commits(&mut self, max_bytes: usize) -> Result<Vec<Commit>, FalseSnapshotError> {
+        let (mut commits, mut total_bytes) = (Vec::new(), 0);
+        while total_bytes < max_bytes
+            && !self.is_complete()
+            && let Some(fetched) = self.blocks.poll_commit()
         {
-            let commit =
-                self.replay.push_certified_blocks(blocks, certificate).map_err(|error| {
-                    tracing::error!(%error, "a committed block of the history is invalid");
-                    FalseSnapshotError(self.target)
-                })?;
-            self.apply_commit(&commit)?;
-            commits.push(commit);
+            total_bytes += fetched.blocks.iter().map(|it| it.get_batch_bytes()).sum::<usize>();
+            commits.push(self.execute_commit(fetched)?);
         }
         Ok(commits)
     }
@@ -98,27 +89,30 @@ impl HistoryFetcher {
         before: BlockRef,
     ) -> Result<Option<Vec<Arc<ExecutedBlock>>>, VerifyError> {
         let Some(chain) = self.blocks.take_chain(before) else { return Ok(None) };
-        let blocks = self.state.execute_boundary_blocks(chain)?;
-        self.state = self.state.clone().apply_uncertified(&blocks);
-        self.replay = Replay::new(self.state.clone());
+        let blocks = self.replay.state().execute_boundary_blocks(chain)?;
+        self.replay = Replay::new(self.replay.state().clone().apply_uncertified(&blocks));
         Ok(Some(blocks))
     }
 
-    fn apply_commit(&mut self, commit: &Commit) -> Result<(), FalseSnapshotError> {
-        let was_complete = self.is_complete();
-        let target_index = commit.blocks.iter().position(|block| {
-            let header = &block.full_block.block.header;
+    fn execute_commit(&mut self, fetched: FetchedCommit) -> Result<Commit, FalseSnapshotError> {
+        let FetchedCommit { blocks, certificate } = fetched;
+        let target_index = blocks.iter().position(|full_block| {
+            let header = &full_block.block.header;
             (header.epoch, header.height) == (self.target.epoch, self.target.height)
         });
-        let at_target = target_index
-            .map(|index| self.state.clone().apply_uncertified(&commit.blocks[..=index]));
-        self.state.apply_commit(commit);
+        let before_target = target_index.map(|index| (self.replay.state().clone(), index));
+        let commit = self.replay.push_certified_blocks(blocks, certificate).map_err(|error| {
+            tracing::error!(%error, "a committed block of the history is invalid");
+            FalseSnapshotError(self.target)
+        })?;
+        let state = self.replay.state();
         if commit.ends_epoch() {
-            self.blocks = start_fetcher(&self.state, None);
+            self.blocks = start_fetcher(state, None);
         }
-        let is_false = !was_complete
-            && self.is_complete()
-            && at_target.as_ref().unwrap_or(&self.state).compute_history_id() != self.target;
-        if is_false { Err(FalseSnapshotError(self.target)) } else { Ok(()) }
+        let at_target =
+            before_target.map(|(state, index)| state.apply_uncertified(&commit.blocks[..=index]));
+        let is_false = self.is_complete()
+            && at_target.as_ref().unwrap_or(state).compute_history_id() != self.target;
+        if is_false { Err(FalseSnapshotError(self.target)) } else { Ok(commit) }
     }
 }

@@ -256,7 +256,8 @@ fn fetch_history(
             let JoinRequest::History { epoch, request } = request else { unreachable!() };
             let mut page = ledger.read_page(epoch, request);
             if peer == NodeId(2) || page.get_blocks().is_empty() || tamper(&mut page) {
-                commits.extend(fetcher.handle_page(now, peer, epoch, page)?);
+                fetcher.receive_page(now, peer, epoch, page);
+                commits.extend(fetcher.poll_commits(usize::MAX)?);
             }
         }
     }

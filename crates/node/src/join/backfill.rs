@@ -6,10 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use nuvale_consensus::{BlockPage, HistoryFetcher, Input, JoinReply};
-use nuvale_execution::{ExecutedBlock, LostRange, LostRanges};
-use nuvale_storage::{HistoryWriter, Ledger};
-use nuvale_types::{Epoch, NodeId};
+use nuvale_consensus::{FalseSnapshotError, HistoryFetcher, Input, JoinReply};
+use nuvale_execution::{Commit, ExecutedBlock, LostRange, LostRanges};
+use nuvale_storage::{HistoryWriter, Ledger, StorageError};
 use prometheus_client::metrics::counter::Counter;
 
 use super::service::{JoinClient, ReceivedReply};
@@ -19,6 +18,9 @@ use crate::events::EventSender;
 const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(10);
 /// A part that gains no block for this long no longer delays the later parts.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// The batches that one thread executes while another stores the previous ones.
+const STEP_BYTES: usize = 4 << 20;
+const MAX_PAGES_PER_STEP: usize = 32;
 
 pub struct Backfill {
     pub client: JoinClient,
@@ -36,12 +38,41 @@ pub struct Backfill {
 struct PartFetch<'writer> {
     writer: &'writer mut HistoryWriter,
     fetcher: HistoryFetcher,
+    /// Of the last step. The writer does not have them yet.
+    executed_commits: Vec<Commit>,
     /// `None` until the transfer starts.
     progressed_at: Option<Instant>,
     has_reported_stall: bool,
 }
 
 impl PartFetch<'_> {
+    /// Returns the fetcher's result, whose commits are stored by the next call.
+    fn run_step(
+        &mut self,
+        max_bytes: usize,
+    ) -> anyhow::Result<Result<Vec<Commit>, FalseSnapshotError>> {
+        let previous = std::mem::take(&mut self.executed_commits);
+        if previous.is_empty() {
+            return Ok(self.fetcher.poll_commits(max_bytes));
+        }
+        thread::scope(|scope| {
+            let store_commits = || self.writer.queue_commits(previous);
+            let builder = thread::Builder::new().name("history-store".into());
+            let storing = builder.spawn_scoped(scope, store_commits)?;
+            let result = self.fetcher.poll_commits(max_bytes);
+            storing.join().expect("storing the history has panicked")?;
+            Ok(result)
+        })
+    }
+
+    /// Gives the writer the fetcher's state.
+    fn flush_commits(&mut self) -> Result<(), StorageError> {
+        if !self.executed_commits.is_empty() {
+            self.writer.queue_commits(std::mem::take(&mut self.executed_commits))?;
+        }
+        self.writer.flush_commits()
+    }
+
     fn is_stalled(&self, lost: &LostRanges) -> bool {
         lost.contains_blocks(&self.writer.get_missing_blocks())
             || self.progressed_at.is_some_and(|time| time.elapsed() >= STALL_TIMEOUT)
@@ -93,7 +124,7 @@ impl Backfill {
         while !fetches.is_empty() {
             let lost = self.ledger.get_lost_ranges();
             if !lost.get_blocks().is_empty() {
-                fetches.iter_mut().try_for_each(|fetch| fetch.writer.flush_commits())?;
+                fetches.iter_mut().try_for_each(PartFetch::flush_commits)?;
             }
             if self.insert_parts(&fetches, &lost)? {
                 tracing::info!("restarting to fetch the history after a signed loss");
@@ -102,19 +133,16 @@ impl Backfill {
                 return Ok(());
             }
             self.send_requests(&mut fetches, &lost);
-            let page = match self.client.wait_for_reply() {
-                Some(ReceivedReply {
-                    sender, reply: JoinReply::History { epoch, page }, ..
-                }) => Some((sender, epoch, page)),
-                _ => None,
-            };
-            // A fetcher ignores a page that it has not requested.
-            let pages = std::iter::repeat_n(page, fetches.len());
-            for (mut fetch, page) in std::mem::take(&mut fetches).into_iter().zip(pages) {
-                let is_open = page.map_or(Ok(true), |page| self.store_page(&mut fetch, page))?;
-                // The decisions on a loss need the writer's state to be the fetcher's.
-                if !is_open || !self.client.has_reply() || !lost.get_blocks().is_empty() {
-                    fetch.writer.flush_commits()?;
+            let is_busy = fetches.iter().any(|fetch| !fetch.executed_commits.is_empty());
+            self.receive_pages(&mut fetches, is_busy);
+            let has_loss = !lost.get_blocks().is_empty();
+            for mut fetch in std::mem::take(&mut fetches) {
+                // The decisions on a loss need every received block, and the writer's state to be the fetcher's.
+                let is_open =
+                    self.advance_fetch(&mut fetch, if has_loss { usize::MAX } else { STEP_BYTES })?;
+                let is_idle = fetch.executed_commits.is_empty() && !self.client.has_reply();
+                if !is_open || is_idle || has_loss {
+                    fetch.flush_commits()?;
                 }
                 if is_open && self.store_boundary_blocks(&mut fetch, &lost)? {
                     fetches.push(fetch);
@@ -135,7 +163,13 @@ impl Backfill {
             return Ok(None);
         }
         tracing::info!(size = writer.target().size, "fetching the history before the snapshot");
-        Ok(Some(PartFetch { writer, fetcher, progressed_at: None, has_reported_stall: false }))
+        Ok(Some(PartFetch {
+            writer,
+            fetcher,
+            executed_commits: Vec::new(),
+            progressed_at: None,
+            has_reported_stall: false,
+        }))
     }
 
     /// J7: adds a part for each signed `resume` within a gap. Returns whether there was any.
@@ -183,13 +217,26 @@ impl Backfill {
         }
     }
 
+    /// Takes the queued replies. Unless `is_busy`, it waits briefly for the first.
+    fn receive_pages(&self, fetches: &mut [PartFetch<'_>], is_busy: bool) {
+        // A peer that keeps sending unrequested pages must not hold up the step.
+        for index in 0..MAX_PAGES_PER_STEP {
+            let should_wait = index == 0 && !is_busy;
+            let reply =
+                (should_wait || self.client.has_reply()).then(|| self.client.wait_for_reply());
+            let Some(ReceivedReply { sender, reply, .. }) = reply.flatten() else { return };
+            let JoinReply::History { epoch, page } = reply else { continue };
+            // A fetcher ignores a page that it has not requested.
+            let pages = std::iter::repeat_n(page, fetches.len());
+            for (fetch, page) in fetches.iter_mut().zip(pages) {
+                fetch.fetcher.receive_page(self.client.clock.read_time(), sender, epoch, page);
+            }
+        }
+    }
+
     /// Returns whether `fetch` continues.
-    fn store_page(
-        &self,
-        fetch: &mut PartFetch<'_>,
-        (sender, epoch, page): (NodeId, Epoch, BlockPage),
-    ) -> anyhow::Result<bool> {
-        let result = fetch.fetcher.handle_page(self.client.clock.read_time(), sender, epoch, page);
+    fn advance_fetch(&self, fetch: &mut PartFetch<'_>, max_bytes: usize) -> anyhow::Result<bool> {
+        let result = fetch.run_step(max_bytes)?;
         // J6: nothing proves the stream heads of a `resume`, so a false one must not stop this node.
         if result.is_err() && (fetch.writer.is_target_inserted() || fetch.writer.is_part_inserted())
         {
@@ -201,8 +248,9 @@ impl Backfill {
         }
         let commits = result?;
         commits.iter().try_for_each(|commit| self.record_progress(fetch, &commit.blocks))?;
-        fetch.writer.queue_commits(commits)?;
+        fetch.executed_commits = commits;
         if fetch.fetcher.is_complete() {
+            fetch.flush_commits()?;
             fetch.writer.seal()?;
         }
         Ok(!fetch.fetcher.is_complete())

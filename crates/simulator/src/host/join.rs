@@ -244,7 +244,8 @@ impl Host {
     ) -> Result<(), Violation> {
         let (clock, node_id) = (self.read_clock(environment), self.identity.node_id());
         let Some(fetcher) = &mut self.get_join_state().fetcher else { return Ok(()) };
-        let commits = fetcher.handle_page(clock, sender, epoch, page);
+        fetcher.receive_page(clock, sender, epoch, page);
+        let commits = fetcher.poll_commits(usize::MAX);
         for commit in commits.map_err(|_| Violation::FalseSnapshot(node_id))? {
             environment.checker.check_commit(&commit)?;
             let Some(process) = &mut self.process else { break };
