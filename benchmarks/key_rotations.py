@@ -110,6 +110,10 @@ def main() -> None:
                     if epoch in MEASURED_EPOCHS or epoch % 1000 == 0 or epoch == options.rotations:
                         progress = {"epoch": epoch, "elapsed_s": round(time.monotonic() - start_s)}
                         print(json.dumps(progress | ledger.measure_costs()), flush=True)
+            except AssertionError:
+                for log_file in sorted(Path("ledger/nodes").glob("*/node.log")):
+                    print(log_file, *log_file.read_text().splitlines()[-40:], sep="\n")
+                raise
             finally:
                 cluster.terminate()
 

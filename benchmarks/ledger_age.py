@@ -3,7 +3,7 @@
 
 Usage: ledger_age.py BUILD_DIRECTORY SCENARIO...
 BUILD_DIRECTORY has nuvale and examples/generate_ledger. Each scenario prints one line:
-  start:VARIANT, peak:VARIANT          VARIANT is new, streams (409,600) or epochs (4,000)
+  state:VARIANT          VARIANT is new, streams (409,600) or epochs (4,000)
   history:PAYLOAD_MB, archive:PAYLOAD_MB
 """
 
@@ -27,8 +27,8 @@ BASE_PORT = int(os.environ.get("BASE_PORT", "23400"))
 PEAK_WORKLOAD = Path(__file__).parent.parent / "workloads/peak.toml"
 VARIANTS = {
     "new": [],
-    "streams": ["--idle-streams-per-member=1014"],
-    "epochs": ["--epoch-count=4000"],
+    "streams": ["--payload-mb=10", "--idle-streams-per-member=1014"],
+    "epochs": ["--payload-mb=10", "--epoch-count=4000"],
 }
 Figures = dict[str, float]
 
@@ -60,7 +60,7 @@ class Cluster:
     def run_command(self, arguments: str) -> None:
         command = [self.executable, *arguments.split()]
         result = subprocess.run(
-            command, cwd=self.directory, env=self.environment, capture_output=True, check=False
+            command, cwd=self.directory, env=self.environment, input=b"entry", capture_output=True
         )
         if result.returncode:
             raise RuntimeError(f"nuvale {arguments}: {result.stderr.decode()}")
@@ -111,9 +111,12 @@ class Cluster:
         command = [self.executable, "bench", f"--cluster-dir={self.directory}", f"--json={report}"]
         command += [f"--workload={workload}", f"--rate-scale={rate_scale}"]
         command += [f"--start-at={start_time:.3f}"]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL):
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as bench:
             time.sleep(start_time + 2 - time.time())
             second_count = round(measure_seconds(operation) + 0.5) if operation else duration_s
+            errors = bench.communicate()[1].decode()
+        if bench.returncode:
+            raise RuntimeError(f"nuvale bench: {errors}")
         result = json.loads(report.read_text())
         if result["total"]["failed_count"]:
             raise RuntimeError(f"{result['total']['failed_count']} appends have failed")
@@ -124,8 +127,11 @@ class Cluster:
 @contextmanager
 def start_cluster(build: Path, options: list[str], has_archives: bool) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory() as directory:
-        options = [directory, f"--base-port={BASE_PORT}", "--copy-count=7", *options]
-        subprocess.run([build / "examples/generate_ledger", *options], check=True)
+        generate = [build / "examples/generate_ledger", directory, "--copy-count=7", *options]
+        initialize = [build / "nuvale", "init", f"--cluster-dir={directory}", "--members=400"]
+        command = [*(generate if options else initialize), f"--base-port={BASE_PORT}"]
+        subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL)
+        os.sync()
         cluster = Cluster(build / "nuvale", Path(directory))
         for node_id in NODE_IDS if has_archives else []:
             Path(directory, f"archive-{node_id}").mkdir()
@@ -145,21 +151,28 @@ def start_cluster(build: Path, options: list[str], has_archives: bool) -> Iterat
                 process.wait()
 
 
-def measure_start(cluster: Cluster) -> Figures:
-    cluster.run_command("configuration fetch")
-    # A joining node must lack 250,000 entries, and the load ends with a snapshot of the index.
-    cluster.measure_p99_ms(0.5, 5)
+def measure_state(cluster: Cluster) -> Figures:
+    def measure_command_ms(command: str) -> float:
+        durations_s = [measure_seconds(lambda: cluster.run_command(command)) for _ in range(21)]
+        return 1000 * statistics.median(durations_s)
+
+    figures = {
+        "status_ms": measure_command_ms("status --key members/0.key"),
+        "append_ms": measure_command_ms("append --key members/0.key --stream 1 --lines -"),
+        "audit_s": measure_seconds(lambda: cluster.run_command("audit --key auditor.key")),
+        # This load also gives the joining node the 250,000 entries that it must lack.
+        "peak_p99_ms": cluster.measure_p99_ms(1, 6),
+    }
     restart_seconds, cpu_seconds = [], []
     for _ in range(3):
         cluster.stop_node(5)
         cluster.start_node(5)
         restart_seconds.append(measure_seconds(cluster.wait_until_ready))
         cpu_seconds.append(cluster.read_cpu_seconds(5))
-    figures = {
+    figures |= {
         "restart_s": statistics.median(restart_seconds),
         "restart_cpu_s": statistics.median(cpu_seconds),
         "restart_mib": cluster.read_peak_mib(5),
-        "status_s": min(measure_seconds(lambda: cluster.run_command("status")) for _ in range(3)),
         "before_join_mib": max(map(cluster.read_peak_mib, NODE_IDS)),
     }
     cluster.stop_and_erase_node(5)
@@ -168,7 +181,20 @@ def measure_start(cluster: Cluster) -> Figures:
     return figures | {"join_mib": max(map(cluster.read_peak_mib, NODE_IDS))}
 
 
-def measure_disk_mb_s(paths: list[Path]) -> float:
+def measure_write_mb_s(directory: Path) -> float:
+    """Synchronous direct writes of 4 MiB into allocated space, like those of a log."""
+    buffer, write_count = mmap.mmap(-1, 4 << 20), 64
+    buffer.write(os.urandom(len(buffer)))
+    path = directory / "write-probe"
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DIRECT | os.O_DSYNC)
+    os.posix_fallocate(descriptor, 0, write_count * len(buffer))
+    duration_s = measure_seconds(lambda: [os.write(descriptor, buffer) for _ in range(write_count)])
+    os.close(descriptor)
+    path.unlink()
+    return write_count * len(buffer) / 1e6 / duration_s
+
+
+def measure_read_mb_s(paths: list[Path]) -> float:
     """Direct reads of 16 MiB, which the kernel splits into parallel requests."""
     buffer, byte_count, start = mmap.mmap(-1, 16 << 20), 0, time.monotonic()
     for path in paths:
@@ -185,7 +211,7 @@ def measure_history(cluster: Cluster, has_archives: bool) -> Figures:
         wait_until(lambda: len(list(log_directory.glob("*.segment"))) <= 4, 600)
         name = "archive_backlog_bytes"
         wait_until(lambda: not any(cluster.read_metric(it, name) for it in NODE_IDS), 600)
-    figures = {"disk_mb_s": measure_disk_mb_s(sorted(log_directory.glob("*.segment")))}
+    figures = {"read_mb_s": measure_read_mb_s(sorted(log_directory.glob("*.segment")))}
     figures["idle_p99_ms"] = cluster.measure_p99_ms(0.02, 4)
 
     def verify_copy() -> None:
@@ -195,14 +221,24 @@ def measure_history(cluster: Cluster, has_archives: bool) -> Figures:
     def fetch_history() -> None:
         cluster.start_node(5)
         wait_until(lambda: cluster.read_metric(5, "history_fetched_bytes_total"))
-        start = time.monotonic()
-        wait_until(lambda: cluster.read_metric(5, "history_complete"), 600)
-        fetched_mb = cluster.read_metric(5, "history_fetched_bytes_total") / 1e6
-        figures["fetch_mb_s"] = fetched_mb / (time.monotonic() - start)
+        samples: list[tuple[float, float]] = []
+
+        def record_sample() -> float:
+            fetched_mb = cluster.read_metric(5, "history_fetched_bytes_total") / 1e6
+            samples.append((time.monotonic(), fetched_mb))
+            return cluster.read_metric(5, "history_complete")
+
+        wait_until(record_sample, 600)
+        end_time, end_mb = samples[-1]
+        # The rate starts low, which matters only to a short history.
+        middle = max(sample for sample in samples if sample[1] <= max(end_mb / 2, samples[0][1]))
+        for name, (start_time, start_mb) in [("fetch", samples[0]), ("second_half", middle)]:
+            figures[f"{name}_mb_s"] = (end_mb - start_mb) / (end_time - start_time + 1e-9)
 
     figures["verify_p99_ms"] = cluster.measure_p99_ms(0.02, 4, verify_copy)
     cluster.stop_and_erase_node(5)
-    figures["fetch_p99_ms"] = cluster.measure_p99_ms(0.02, 8, fetch_history)
+    figures["fetch_p99_ms"] = cluster.measure_p99_ms(0.02, 6, fetch_history)
+    figures["write_mb_s"] = measure_write_mb_s(cluster.directory)
     cluster.wait_until_ready()
     cluster.run_command("configuration propose --remove 6 --max-faulty 1 --output change.json")
     for operator_id in range(5):
@@ -219,15 +255,10 @@ def main() -> None:
     build, *scenarios = sys.argv[1:]
     for scenario in scenarios:
         kind, argument = scenario.split(":")
-        options = VARIANTS.get(argument, [])
-        options = [*options, f"--payload-mb={10 if argument in VARIANTS else argument}"]
+        options = VARIANTS.get(argument, [f"--payload-mb={argument}"])
         with start_cluster(Path(build).resolve(), options, kind == "archive") as cluster:
-            if kind == "start":
-                figures = measure_start(cluster)
-            elif kind == "peak":
-                cluster.run_command("configuration fetch")
-                figures = {"p99_ms": cluster.measure_p99_ms(1, 8)}
-                figures["mib"] = max(map(cluster.read_peak_mib, NODE_IDS))
+            if kind == "state":
+                figures = measure_state(cluster)
             else:
                 figures = measure_history(cluster, kind == "archive")
         print(scenario, *(f"{name}={value:.4g}" for name, value in figures.items()), flush=True)
