@@ -20,7 +20,15 @@ import yaml
 
 import nuvale
 
-from support import BINARY, REPOSITORY, TIMEOUT_S, reserve_ports, run_command, wait_until
+from support import (
+    BINARY,
+    REPOSITORY,
+    TIMEOUT_S,
+    LocalCluster,
+    reserve_ports,
+    run_command,
+    wait_until,
+)
 
 CONTAINER_DIRECTORY = REPOSITORY / "deploy/container"
 AS_INIT = ["unshare", "--pid", "--fork", "--kill-child"]
@@ -118,3 +126,20 @@ def test_a_command_that_has_no_handler_ends_on_sigterm_as_process_1(
     # Opening the FIFO returns once the command has opened it too.
     with subprocess.Popen(command) as process, (tmp_path / "input").open("w"):
         assert stop_container(process) == 128 + signal.SIGTERM
+
+
+def test_an_image_without_ca_certificates_is_named(stopped_cluster: LocalCluster) -> None:
+    directory = stopped_cluster.directory
+    (directory / "empty").mkdir()
+    (directory / "empty.pem").touch()
+    (directory / "nodes/0/node.toml").write_text("[archive]\nurl = 's3://bucket/ledger'\n")
+    variables = {
+        "SSL_CERT_FILE": str(directory / "empty.pem"),
+        "SSL_CERT_DIR": str(directory / "empty"),
+        # This test has reserved the port, and the node fails before it connects.
+        "AWS_ENDPOINT_URL": f"http://127.0.0.1:{stopped_cluster.base_port + 7}",
+        "AWS_ACCESS_KEY_ID": "key",
+        "AWS_SECRET_ACCESS_KEY": "secret",
+    }
+    command = [BINARY, "node", "--cluster-dir", directory, "--node", 0]
+    run_command(*command, env=variables, expected_code=2, expected_error="No CA certificates")

@@ -150,3 +150,33 @@ def test_the_log_names_peers_auditors_and_unknown_keys(
     record = wait_for_record(cluster, 0, event="handshake_refused", party=None, address="127.0.0.1")
     assert record["key"] in part
     assert cluster.get_metrics(0)["nuvale_security_refusals_total", "handshake"] > 0
+
+
+@pytest.mark.parametrize(
+    ("role", "party_id", "key_file"),
+    [("operator", 3, "operators/3.key"), ("auditor", 0, "auditor.key")],
+)
+def test_a_stolen_key_of_another_role_is_blocked_and_replaced(
+    cluster: LocalCluster, role: str, party_id: int, key_file: str
+) -> None:
+    party = {"member:1": f"{role}:{party_id}", "member --id 1": f"{role} --id {party_id}"}
+
+    def read_ledger(name: str, node_id: int, **expectations: Any) -> None:
+        options = ["--cluster", cluster.cluster_file, "--node", node_id]
+        run_command(BINARY, "read", *options, "--key", cluster.directory / name, **expectations)
+
+    cluster.create_client().open_stream().append(SECRET)
+    read_ledger(key_file, 3)
+    key = run_step(cluster, 0, 0, **party).strip()
+    wait_for_record(cluster, 3, event="key_blocked", key=key, party=f"{role}:{party_id}")
+    read_ledger(key_file, 3, expected_code=1)
+
+    run_step(cluster, 4, 0, **party)
+    run_step(cluster, 5)
+    for operator_id in range(3):
+        run_step(cluster, 2, operator_id, suspend="rekey")
+    run_step(cluster, 3, suspend="rekey")
+    cluster.wait_for_metric(0, ("nuvale_epoch",), 1)
+    read_ledger(key_file, 0, expected_code=1)
+    read_ledger("new.key", 3)
+    assert '"event":"connected"' in run_step(cluster, 6, 0, **party)
