@@ -48,8 +48,15 @@ Without any rate limit, the earlier code fetched at most 240 MB/s, in one thread
 and a page is written while the next is executed. These three were measured only together. The transfer levels off at about 410 MB/s, far below the hardware, and no thread of the
 fetching node was saturated in a profile. The next suspects are the window of four pages per peer, and the peers' reads of the certificates after each block.
 
+A profile at a fixed high rate then showed the fetching thread as the limit, with 3.6 to 4.9 s of CPU time for 2.5 GB. It had looked idle because it waited for each write whenever no page was queued.
+It now takes all queued pages, and executes 4 MiB while a second thread stores the previous 4 MiB. It also applied each commit to a second copy of its own state, which is gone. Together, alternating in a memory
+file system on a busy machine, they gave 504, 506 and 571 MB/s against 325, 446 and 429, and 3.0 s in that thread. Its peak memory rose from 240 to 370 MiB. Four hashing threads in place of two gained nothing there.
+A thread per page was rejected by reading: pages arrive out of order, so one releases many blocks and the next none.
+
 ## Wrong guesses
 
+- "An export takes 1.6 times as long for ten times the history." It replays the log since the last snapshot of the index, which is 0 to 384 MiB at any age. In three alternating runs with other
+  ledgers, 250 MB took 0.30 to 0.33 s and 2,500 MB took 0.21 to 0.27 s.
 - "An archive's status has its length." Only its writer sets that, so an export took evicted segments as empty, and read the whole archive: 1.1 s in place of 0.1 s.
   The first test's tail was too short to reach the archive. The benchmark showed it.
 - "A file that a pass has read is verified." One whose damage was only queued was saved too, and a resumed pass skipped it.

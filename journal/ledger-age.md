@@ -68,4 +68,4 @@ that the same thread splits.
 At 150,000/s, p99 with 4,000 epochs was 22 ms in one run, beside 11 and 22 ms for a new ledger. The first runs gave 0.4 to 4.3 s. The epochs were not the cause: the generator had given every member
 a second key, the members signed with the first, and the profile showed single verifications after failed batches.
 
-A joining node still verifies every proof of its snapshot once, in one thread. The check of a change's identities (C7) still visits every epoch.
+A joining node still verifies every proof of its snapshot once, in one thread. The check of a change's identities (C7) visits only [the keys that each epoch retires](small-proofs.md).

@@ -74,4 +74,13 @@ So `append` takes 1.19 to 1.38 times as long, above the aim of 1.2. The differen
 A profile showed 30% in checks of keys. Half of each check recomputed the key's encoding, which is now a comparison, and the newest proof was verified up to three times, which is now once.
 Those two changes were not timed singly. What remains is one square root per key, which only a key that is decompressed at its first use would save.
 
-An audit of that ledger took 40 s, because it fetches and verifies every epoch.
+An audit of that ledger took 40 s. The guess was that it fetches and verifies every epoch. A profile showed C7 instead, which compared the keys of all earlier epochs for each change.
+
+| Change, alone | Before | After |
+|---|---|---|
+| TOML and JSON defer the square root. CPU time of `status` with 4,000 epochs, over a new ledger's | 23.1 / 17.2 ms = 1.34 | 17.7 / 15.1 ms = 1.17 |
+| The same for `append` | 32.4 / 26.4 ms = 1.23 | 26.2 / 23.1 ms = 1.13 |
+| Each epoch keeps the keys that it retires. The audit, in one run, which includes the first change | 37 s | 9 s |
+
+Those are medians of 25 alternating runs on a busy machine. The binary encoding still checks each key at once, so nodes accept the same batches as before. Small order needs no arithmetic, because it has
+only five values of y. One index of all keys would make C7 constant, but a chain is cloned with every state, and the scan of the retired keys is 3% of that audit.
