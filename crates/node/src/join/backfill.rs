@@ -46,30 +46,35 @@ struct PartFetch<'writer> {
 }
 
 impl PartFetch<'_> {
-    /// Returns the fetcher's result, whose commits are stored by the next call.
+    /// Stores the previous step's commits meanwhile, and returns the fetcher's result.
     fn run_step(
         &mut self,
         max_bytes: usize,
-    ) -> anyhow::Result<Result<Vec<Commit>, FalseSnapshotError>> {
-        let previous = std::mem::take(&mut self.executed_commits);
-        if previous.is_empty() {
-            return Ok(self.fetcher.poll_commits(max_bytes));
-        }
-        thread::scope(|scope| {
-            let store_commits = || self.writer.queue_commits(previous);
+    ) -> Result<Result<Vec<Commit>, FalseSnapshotError>, StorageError> {
+        let Self { writer, fetcher, executed_commits, .. } = self;
+        let result = thread::scope(|scope| {
+            let has_commits = !executed_commits.is_empty();
+            let store_commits = || writer.queue_commits(std::mem::take(executed_commits));
             let builder = thread::Builder::new().name("history-store".into());
-            let storing = builder.spawn_scoped(scope, store_commits)?;
-            let result = self.fetcher.poll_commits(max_bytes);
-            storing.join().expect("storing the history has panicked")?;
-            Ok(result)
-        })
+            let storing = has_commits.then(|| builder.spawn_scoped(scope, store_commits).ok());
+            let result = fetcher.poll_commits(max_bytes);
+            let stored = storing.flatten().map(|it| it.join().expect("storing has panicked"));
+            stored.transpose().map(|_| result)
+        })?;
+        // Commits remain if the thread could not start.
+        self.queue_commits().map(|()| result)
+    }
+
+    fn queue_commits(&mut self) -> Result<(), StorageError> {
+        match self.executed_commits.is_empty() {
+            true => Ok(()),
+            false => self.writer.queue_commits(std::mem::take(&mut self.executed_commits)),
+        }
     }
 
     /// Gives the writer the fetcher's state.
     fn flush_commits(&mut self) -> Result<(), StorageError> {
-        if !self.executed_commits.is_empty() {
-            self.writer.queue_commits(std::mem::take(&mut self.executed_commits))?;
-        }
+        self.queue_commits()?;
         self.writer.flush_commits()
     }
 
