@@ -5,7 +5,7 @@ use std::ops::Range;
 use nuvale_api::decode_hashes;
 use nuvale_api::proto::{self, select_entries_request::Selector};
 use nuvale_flow::get_queue_cost;
-use nuvale_types::merkle::{Frontier, RangeProof, prove_inclusion};
+use nuvale_types::merkle::{Frontier, InclusionProver, RangeProof};
 use nuvale_types::{ClientRole, Entry, MemberId, NodeId, Position, Receipt};
 
 use super::query::{PageRequest, Query, VerifiedPage};
@@ -156,15 +156,17 @@ impl Query for SelectionQuery {
                 leaves.iter().map(|(position, hash, _)| (position.0, std::slice::from_ref(hash)));
             let proof = RangeProof { hashes: decode_hashes(&response.range_proof)? };
             let tree = proof.verify(Frontier::default(), runs, checkpoint)?;
-            receipts.extend(leaves.into_iter().map(|(position, _, entry)| {
-                Receipt {
+            let mut prover = InclusionProver::new(&tree, checkpoint.size);
+            receipts.extend(
+                leaves.into_iter().map(|(position, _, entry)| Receipt {
                     position,
                     entry,
-                    inclusion_proof: prove_inclusion(&tree, position.0, checkpoint.size)
+                    inclusion_proof: prover
+                        .prove_leaf(position.0)
                         .expect("the verified tree holds the entry's path"),
                     certificate: certificate.as_shared().clone(),
-                }
-            }));
+                }),
+            );
         }
         let is_at_tip = end_position == checkpoint.size;
         Ok(SelectedPage { receipts, end_position: end_position.max(request.start), is_at_tip })

@@ -10,7 +10,9 @@ mod range;
 mod run;
 
 pub use frontier::Frontier;
-pub use proof::{prove_consistency, prove_inclusion, verify_consistency, verify_inclusion};
+pub use proof::{
+    InclusionProver, prove_consistency, prove_inclusion, verify_consistency, verify_inclusion,
+};
 pub use range::{PartialTree, RangeProof};
 pub use run::LeafRun;
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{SubtreeSource, fold_hashes, hash_children};
+use super::{Subtree, SubtreeSource, fold_hashes, hash_children};
 use crate::{Checkpoint, Digest, VerifyError};
 
 /// A node beside the path from the root to some node of a tree.
@@ -41,7 +41,11 @@ fn find_consistency_path(old_size: u64, new_size: u64) -> (Range<u64>, Vec<Sibli
 }
 
 fn hash_node<S: SubtreeSource>(source: &S, leaves: Range<u64>) -> Result<Digest, S::Error> {
-    Ok(fold_hashes(&source.get_range_hashes(leaves)?))
+    let mut subtrees = Subtree::cover_range(leaves.clone());
+    match (subtrees.next(), subtrees.next()) {
+        (Some(subtree), None) => source.get_subtree_hash(subtree),
+        _ => Ok(fold_hashes(&source.get_range_hashes(leaves)?)),
+    }
 }
 
 /// Proves that leaf `index`, which must be below `size`, is in the tree of `size` leaves.
@@ -50,11 +54,36 @@ pub fn prove_inclusion<S: SubtreeSource>(
     index: u64,
     size: u64,
 ) -> Result<Vec<Digest>, S::Error> {
-    assert!(index < size, "index {index} is outside a tree of size {size}");
-    find_inclusion_path(index, size)
-        .into_iter()
-        .map(|sibling| hash_node(source, sibling.leaves))
-        .collect()
+    InclusionProver::new(source, size).prove_leaf(index)
+}
+
+/// Proves several leaves of one tree. Nearby leaves share the upper part of their paths, which it looks up once.
+pub struct InclusionProver<'source, S> {
+    source: &'source S,
+    size: u64,
+    /// Of the last proof, from the root down.
+    last_path: Vec<(Range<u64>, Digest)>,
+}
+
+impl<'source, S: SubtreeSource> InclusionProver<'source, S> {
+    pub fn new(source: &'source S, size: u64) -> Self {
+        Self { source, size, last_path: Vec::new() }
+    }
+
+    /// See [`prove_inclusion`].
+    pub fn prove_leaf(&mut self, index: u64) -> Result<Vec<Digest>, S::Error> {
+        let Self { source, size, last_path } = self;
+        assert!(index < *size, "index {index} is outside a tree of size {size}");
+        let siblings = find_inclusion_path(index, *size);
+        let pairs = siblings.iter().rev().zip(&*last_path);
+        let shared_count = pairs.take_while(|(sibling, last)| sibling.leaves == last.0).count();
+        last_path.truncate(shared_count);
+        last_path.reserve(siblings.len() - shared_count);
+        for Sibling { leaves, .. } in siblings.into_iter().rev().skip(shared_count) {
+            last_path.push((leaves.clone(), hash_node(*source, leaves)?));
+        }
+        Ok(last_path.iter().rev().map(|(_, hash)| *hash).collect())
+    }
 }
 
 pub fn verify_inclusion(
