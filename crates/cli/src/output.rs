@@ -22,6 +22,9 @@ use crate::exit::UnavailableError;
 
 /// The lines that one thread formats at a time.
 const LINES_PER_JOB: usize = 128;
+const TYPICAL_LINE_BYTES: usize = 1024;
+/// The default of `/proc/sys/fs/pipe-max-size`.
+const PIPE_BYTES: usize = 1 << 20;
 
 static IS_STDOUT_CLOSED: AtomicBool = AtomicBool::new(false);
 
@@ -38,6 +41,12 @@ pub async fn wait_until_stdout_closes() {
     if !matches!(OptionFuture::from(task.ok()).await, Some(Ok(Ok(_)))) {
         std::future::pending().await
     }
+}
+
+/// If stdout is a pipe, lets its reader work while this process writes. With the default of 64 KiB, they take turns.
+pub fn enlarge_stdout_pipe() {
+    #[cfg(target_os = "linux")]
+    rustix::pipe::fcntl_setpipe_size(stdout(), PIPE_BYTES).ok();
 }
 
 /// Writes `bytes` to stdout and flushes them.
@@ -75,7 +84,7 @@ pub fn print_in_parallel<T: Sync>(
     format: impl Fn(&[T], &mut Vec<u8>) -> serde_json::Result<()> + Sync,
 ) -> anyhow::Result<()> {
     let format_job = &|items: &[T]| {
-        let mut buffer = Vec::new();
+        let mut buffer = Vec::with_capacity(items.len() * TYPICAL_LINE_BYTES);
         format(items, &mut buffer).map(|()| buffer)
     };
     if items.len() <= LINES_PER_JOB || !has_thread_pool() {

@@ -9,8 +9,8 @@ use nuvale_types::{MemberId, Position};
 
 use crate::options::ClientOptions;
 use crate::output::{
-    is_stdout_closed, print_in_parallel, print_line, start_progress_bar, start_progress_counter,
-    wait_until_stdout_closes,
+    enlarge_stdout_pipe, is_stdout_closed, print_in_parallel, print_line, start_progress_bar,
+    start_progress_counter, wait_until_stdout_closes,
 };
 use crate::runtime::{exit_on_repeated_signal, listen_for_shutdown};
 use crate::session::Session;
@@ -53,6 +53,7 @@ enum Format {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { times, from, follow, member: member_id, format, client } = arguments;
     let times = times.get_range_to_follow(follow)?;
+    enlarge_stdout_pipe();
     let mut session = Session::open(&client).await?;
     let mut reader = session.client.export(ExportOptions { member_id, from, times, follow });
     let progress = if follow { start_progress_counter } else { start_progress_bar }("entries");

@@ -7,7 +7,7 @@ use nuvale_types::{Digest, Position, VerifiedCertificate};
 
 use crate::options::ClientOptions;
 use crate::output::{
-    is_stdout_closed, print_in_parallel, print_json, start_progress_counter,
+    enlarge_stdout_pipe, is_stdout_closed, print_in_parallel, print_json, start_progress_counter,
     wait_until_stdout_closes,
 };
 use crate::runtime::{exit_on_repeated_signal, listen_for_shutdown};
@@ -131,6 +131,7 @@ impl PagePrinter {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { from, count, min_size, page_checkpoints, follow, times, client } = arguments;
     let (count, times) = (count.unwrap_or(u64::MAX), times.get_range_to_follow(follow)?);
+    enlarge_stdout_pipe();
     let mut session = Session::open(&client).await?;
     let mut printer = PagePrinter {
         has_page_checkpoints: page_checkpoints,
