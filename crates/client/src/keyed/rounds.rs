@@ -126,7 +126,10 @@ impl Rounds {
             tokio::spawn(resolve_repeats(self.client.clone(), self.stream, repeats));
         }
         self.requeue_requests(duplicates);
-        if !absent.is_empty() && self.append_after(head, absent).await {
+        if absent.is_empty() {
+            // Otherwise a writer that only repeats another's keys would ask a quorum for every round.
+            self.conflict_count = 0;
+        } else if self.append_after(head, absent).await {
             self.shared_turn_count = if has_other_writer { self.shared_turn_count + 1 } else { 0 };
             // Otherwise both writers would sign on the new head, and one of them in vain. A writer that has
             // appeared once may have no further entry, so it gets only the time to submit first.
