@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use nuvale_api::turn_pacer::record_request;
 use nuvale_client::{Client, CommittedEntry, Envelope, Error, MemberId, Position, Receipt};
 use rand::RngExt;
 
@@ -85,6 +86,7 @@ pub async fn follow_inbox(client: Client, member_id: MemberId, recorder: SharedR
                 continue;
             }
         };
+        record_request(member_id.0 as usize);
         let mut recorder = recorder.lock();
         let (now_ns, mut fingerprint) = (recorder.clock.get_time_ns(), Fingerprint::default());
         for receipt in &receipts {
