@@ -17,11 +17,11 @@ Runs of 4 s never did. The suspects were the build's dirty pages, huge pages, pr
 | Plain writers at the peak's rate | 665 | 12.6 GB | 403 to 430 |
 | Plain writers without a limit | 1,430 to 1,660 | 8.5 GB | 396 to 464 |
 | Plain writers that overwrite 1.8 GB | 657 | None in 16 GB | |
-| The peak, seven runs | 680 to 700 | 8.5 to 15 GB, or none in 11 GB (two runs) | 470 to 550 |
-| ISO 20022, two runs | 740 to 760 | 8.6 and 9.0 GB | 380 to 550 |
+| The peak, six runs | 680 to 700 | 8.5 to 14 GB, or none in 11 GB (two runs) | 470 to 550 |
+| ISO 20022, two runs | 740 to 760 | About 8.5 GB | 380 to 550 |
 | 400,000/s | 1,590 | 13.5 GB | |
 
-**The virtual disk takes new blocks at 1.6 GB/s for 8 to 15 GB, and then at about 420 MB/s.** Seven nodes need 695. Overwrites are not limited, so the host probably provisions memory for each new block.
+**The virtual disk takes new blocks at 1.6 GB/s for 8 to 14 GB, and then at about 420 MB/s.** Seven nodes need 695. Overwrites are not limited, so the host probably provisions memory for each new block.
 Deleting the files, which discards their blocks, restored the rate. In another run it also came back by itself.
 
 In the second of the step, the probe's write went from 3 ms to between 33 and 100, and the log's write from 2 ms to 100 or more. The sleeping probe, the page faults before it and the stolen time showed nothing. Until then, the peak's p99
