@@ -171,6 +171,21 @@ whose pipes are already full. Each range is of three runs in batches of 16:
 | Also inlined, by column, in groups of three products, with sums on the multipliers, with the carries in a call, or prefetching six additions ahead | 4.1 to 4.4 | No gain |
 | Also 16 teeth for the basepoint, which had gained nothing before the `asm!` | 3.8 to 4.0 | Not kept: 6 MiB more per process, and not measured in a node, where other work evicts the table |
 
+On the quiet Zen 3 machine, those guesses were then timed. Each cell is the median of three alternating runs, in µs per equation without SHA-512, and each run counts its best 256 equations:
+
+| Variant | Alone | Batches of 4 | Of 16 | |
+|---|---|---|---|---|
+| Before | 9.1 | 4.75 | 4.28 | |
+| The right factor stays in memory, and the left one wraps: 218 instructions | 8.7 | 4.22 | 3.78 | Kept |
+| Only an order of the multiplications in which none needs its predecessor | 9.0 | 4.44 | 4.00 | Kept |
+| Both | 8.7 | 4.06 | 3.59 | |
+| Also half of a reduction's additions on the multipliers | 8.5 | 4.03 | 3.53 | Kept |
+| Both, and one row's sums on the multipliers (without the order), inlining, or a longer prefetch | 8.3 to 8.9 | 4.1 to 4.5 | 3.6 to 3.9 | No gain |
+| Both, and 16 teeth for the basepoint | 8.6 | 3.85 | 3.38 | Not kept, as above |
+
+That is 18% less, and 2.1 times the limit. A disturbed run was up to 1.6 times slower. Zen 5 gains under 10%, probably because it reorders across a whole multiplication. There the multiplications take 55% of the time,
+at 53 cycles against their limit of 39. The rest is the reductions, and unpacking the entries.
+
 ### Not built
 
 | Idea | Why not |

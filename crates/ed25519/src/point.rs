@@ -72,9 +72,14 @@ impl<Field: Elements<LANES>, const LANES: usize> Points<Field, LANES> {
         self.e.reduce_product(&self.h)
     }
 
+    /// No step here or in `add_coordinates` needs the previous multiplication, which is too long for a
+    /// processor to reorder.
     #[inline(always)]
     pub fn add_affine(&self, addends: &Addends<Field, LANES>) -> Self {
-        Self::add_coordinates(&self.compute_projective(), &self.compute_t(), addends)
+        let Self { e, f, g, h } = self;
+        let (t, x, y) = (e.multiply(h), e.multiply(f), g.multiply(h));
+        let t = Field::reduce(&t);
+        Self::add_coordinates(&[x, y, f.multiply(g)], &t, addends)
     }
 
     #[inline(always)]
@@ -83,10 +88,12 @@ impl<Field: Elements<LANES>, const LANES: usize> Points<Field, LANES> {
         t: &Field,
         addends: &Addends<Field, LANES>,
     ) -> Self {
-        let a = Field::reduce_difference(y, x).multiply(&addends.half_difference);
-        let b = Field::reduce_sum(y, x).multiply(&addends.half_sum);
-        let c = Field::negate_lanes(&t.multiply(&addends.dxy), addends.negation_mask);
+        let (difference, sum) = (Field::reduce_difference(y, x), Field::reduce_sum(y, x));
+        let a = difference.multiply(&addends.half_difference);
+        let b = sum.multiply(&addends.half_sum);
+        let c = t.multiply(&addends.dxy);
         let (e, h) = (Field::reduce_difference(&b, &a), Field::reduce_sum(&b, &a));
+        let c = Field::negate_lanes(&c, addends.negation_mask);
         Self { e, f: Field::reduce_difference(z, &c), g: Field::reduce_sum(z, &c), h }
     }
 

@@ -4,9 +4,10 @@
 //! and a fused multiplication then recovers the rest of a product. That takes a quarter fewer
 //! instructions than the 32-bit integer multipliers, and six registers per element instead of ten.
 
+use std::arch::asm;
 use std::arch::x86_64::{
     __m256d, __m256i, _mm256_add_pd as add, _mm256_and_si256 as and, _mm256_castsi256_pd,
-    _mm256_fmadd_pd as multiply_add, _mm256_mul_pd, _mm256_or_si256 as or,
+    _mm256_fmadd_pd as multiply_add, _mm256_fnmadd_pd, _mm256_mul_pd, _mm256_or_si256 as or,
     _mm256_permute2x128_si256, _mm256_set1_epi64x, _mm256_slli_epi64 as shift_left,
     _mm256_sllv_epi64, _mm256_srli_epi64 as shift_right, _mm256_sub_pd as subtract,
     _mm256_unpackhi_epi64, _mm256_unpacklo_epi64, _mm256_xor_pd,
@@ -37,6 +38,19 @@ pub(super) const fn get_limb_start(index: usize) -> u32 {
 /// The last bit of this number has the weight of limb `index`, also after adding up to `±2^51` such units.
 const fn get_rounder(index: usize) -> f64 {
     3.0 * raise_two(51 + get_limb_start(index))
+}
+
+/// Returns `value`, which the compiler can neither fold nor compute later. A postponed addition would
+/// spill its operands.
+#[target_feature(enable = "avx2")]
+#[inline]
+fn hide_value(mut value: __m256d) -> __m256d {
+    // SAFETY: the template is empty.
+    #[expect(unsafe_code)]
+    unsafe {
+        asm!("/* {} */", inout(ymm_reg) value, options(nomem, nostack, preserves_flags));
+    }
+    value
 }
 
 /// Four field elements, one in each lane. Each is the plain sum of its six limbs.
@@ -108,10 +122,6 @@ impl Avx2Elements {
     #[target_feature(enable = "avx2,fma")]
     #[inline(never)]
     fn multiply(&self, other: &Self) -> Avx2Sum {
-        let mut wrapped = *other;
-        for limb in &mut wrapped.0 {
-            *limb = _mm256_mul_pd(*limb, WRAP_FACTOR);
-        }
         // Each column's part below the next limb's unit, and the rest. A product is at most `2^43` of those
         // units, or 19 times that if it wraps, so a column is at most `96 * 2^43` of them.
         let mut columns = [[splat(0.0); 2]; LIMB_COUNT];
@@ -119,7 +129,7 @@ impl Avx2Elements {
             *high = splat(get_rounder(index + 1));
         }
         macro_rules! add_rows {
-            ($($index:literal)*) => { $(self.add_row::<$index>(other, &wrapped, &mut columns);)* };
+            ($($index:literal)*) => { $(self.add_row::<$index>(other, &mut columns);)* };
         }
         add_rows!(0 1 2 3 4 5);
         for (index, [_, high]) in columns.iter_mut().enumerate() {
@@ -131,30 +141,45 @@ impl Avx2Elements {
     /// Adds the products of limb `INDEX` to `columns`.
     #[target_feature(enable = "avx2,fma")]
     #[inline]
-    fn add_row<const INDEX: usize>(
-        &self,
-        other: &Self,
-        wrapped: &Self,
-        columns: &mut [[__m256d; 2]; LIMB_COUNT],
-    ) {
-        for (column_index, [low, high]) in columns.iter_mut().enumerate() {
-            let right = if INDEX > column_index { wrapped } else { other };
-            let right = right.0[(column_index + LIMB_COUNT - INDEX) % LIMB_COUNT];
-            let next_high = multiply_add(self.0[INDEX], right, *high);
-            let remainder = multiply_add(self.0[INDEX], right, subtract(*high, next_high));
-            (*low, *high) = (if INDEX == 0 { remainder } else { add(*low, remainder) }, next_high);
-            // SAFETY: the template is empty. It keeps the compiler from postponing the additions to `low`,
-            // which would spill their operands and take a quarter more time.
-            #[expect(unsafe_code)]
-            unsafe {
-                std::arch::asm!(
-                    "/* {} {} */",
-                    inout(ymm_reg) * low,
-                    inout(ymm_reg) * high,
-                    options(nomem, nostack, preserves_flags),
-                );
-            }
+    fn add_row<const INDEX: usize>(&self, other: &Self, columns: &mut [[__m256d; 2]; LIMB_COUNT]) {
+        let mut left = self.0[INDEX];
+        macro_rules! add_products {
+            ($($right_index:literal)*) => {$(
+                if INDEX + $right_index == LIMB_COUNT {
+                    left = _mm256_mul_pd(left, WRAP_FACTOR);
+                }
+                let [low, high] = &mut columns[(INDEX + $right_index) % LIMB_COUNT];
+                let remainder = other.add_product::<$right_index>(left, high);
+                *low = if INDEX == 0 { remainder } else { hide_value(add(*low, remainder)) };
+            )*};
         }
+        add_products!(0 1 2 3 4 5);
+    }
+
+    /// Adds the product of `factor` and limb `INDEX` to `high`, and returns what the rounding has left out.
+    /// The compiler would keep the limb in a register, and spill the columns.
+    #[target_feature(enable = "avx2,fma")]
+    #[inline]
+    fn add_product<const INDEX: usize>(&self, factor: __m256d, high: &mut __m256d) -> __m256d {
+        let mut remainder = *high;
+        // SAFETY: the instructions need only AVX and FMA, and read only limb `INDEX`, which exists.
+        #[expect(unsafe_code)]
+        unsafe {
+            const { assert!(INDEX < LIMB_COUNT) };
+            asm!(
+                "vmovapd {sum}, [{limbs} + {offset}]",
+                "vfmadd213pd {sum}, {factor}, {remainder}",
+                "vsubpd {remainder}, {remainder}, {sum}",
+                "vfmadd231pd {remainder}, {factor}, [{limbs} + {offset}]",
+                sum = out(ymm_reg) *high,
+                remainder = inout(ymm_reg) remainder,
+                factor = in(ymm_reg) factor,
+                limbs = in(reg) self.0.as_ptr(),
+                offset = const INDEX * size_of::<__m256d>(),
+                options(readonly, nostack, preserves_flags),
+            );
+        }
+        remainder
     }
 
     /// Adds the high part of each limb to the low part of the next one.
@@ -212,11 +237,12 @@ impl Avx2Elements {
     #[target_feature(enable = "avx2,fma")]
     #[inline]
     fn reduce(sum: &Avx2Sum) -> Self {
-        let mut parts = [[splat(0.0); 2]; LIMB_COUNT];
+        // Multiplying by one moves half of the additions to the multipliers, which are idle here.
+        let (mut parts, one) = ([[splat(0.0); 2]; LIMB_COUNT], hide_value(splat(1.0)));
         for (index, limb) in sum.0.into_iter().enumerate() {
             let rounder = splat(get_rounder(index + 1));
-            let high = subtract(add(limb, rounder), rounder);
-            parts[index] = [subtract(limb, high), high];
+            let high = subtract(multiply_add(limb, one, rounder), rounder);
+            parts[index] = [_mm256_fnmadd_pd(high, one, limb), high];
         }
         Self(Self::add_carries(parts))
     }
