@@ -21,7 +21,7 @@ Runs of 4 s never did. The suspects were the build's dirty pages, huge pages, pr
 | ISO 20022, two runs | 740 to 760 | About 8.5 GB | 380 to 550 |
 | 400,000/s | 1,590 | 13.5 GB | |
 
-**The virtual disk takes new blocks at 1.6 GB/s for 8 to 14 GB, and then at about 420 MB/s.** Seven nodes need 695. Overwrites are not limited, so the host probably provisions memory for each new block.
+**The virtual disk takes new blocks at 1.6 GB/s for 8 to 14 GB, and then at about 420 MB/s.** (On a busier host, the step came after 4 to 5 GB.) Seven nodes need 695. Overwrites are not limited, so the host probably provisions memory for each new block.
 Deleting the files, which discards their blocks, restored the rate. In another run it also came back by itself.
 
 In the second of the step, the probe's write went from 3 ms to between 33 and 100, and the log's write from 2 ms to 100 or more. The sleeping probe, the page faults before it and the stolen time showed nothing. Until then, the peak's p99
@@ -51,3 +51,16 @@ against 0, 3 and 4, which is not explained.
 ## Wrong guesses
 
 The step seemed to follow the deletion of a ledger, because only the long rows of a series had it. And 3,772 ms beside 975 looked like a regression, from three samples of a random start.
+
+## Capacity
+
+Before the step, the ledger uses the disk's whole rate. Each pair is plain writers for 5 s, and then the ledger. The host withheld 1 to 7 cores, and all four of these runs reached the step within 4 s.
+
+| Offered | Plain writers, MB/s | The ledger's last whole second before the step, MB/s | Its p99 in ms |
+|---|---|---|---|
+| 400,000/s | 1,210 to 1,379 | 1,583 | 59 |
+| 400,000/s | 1,273 to 1,381 | 1,589 | 48 |
+| 500,000/s | 1,184 to 1,425 | 1,872 | 383 |
+| 500,000/s | 1,320 to 1,359 | 1,704 | 1,171 |
+
+On the first machine it held 400,000/s for 7 s at 1,590 MB/s, with a p99 of 43 to 59 ms, where plain writers reached 1,430 to 1,660. A node writes 570 bytes per entry of about 500.

@@ -80,3 +80,51 @@ quarter of the processor time.
 A p99 of 6 ms and a third of the cores exclude each other on this machine. A block costs at least 6.4 ms, and everything else 2.8 cores, so a third leaves no block at all.
 A wake-up costs 20 to 30 µs here, in both threads together, and a node has about 25 per block. Of a vote's 26 KB, 12 are the counter's pages, about 4 the log's repeated last page and 3 the zeros.
 Writing sectors in place of pages would lower that count, and not what a flash disk does. The next step would be fewer messages: one or two origins under light load, and votes only to them.
+
+## Messages and origins
+
+Single runs of 5 s on a quiet machine that was about a tenth slower than the last one. The build could assign ingress nodes at seven nodes (`large-cluster-roles.md`). *Routed* means that echoes go to a collector,
+and votes to the leader and the ingress nodes, which is 41 messages per block and not 84.
+
+| Variant | Latency | Cores | Blocks a second | MB/s |
+|---|---|---|---|---|
+| 0.7.0 | 6.2 / 10.8 | 8.7 | 552 | 113 |
+| Seven origins. Its first seconds were disturbed, and the others had a p99 of 8 | 4.9 / 16.3 | 8.4 | 609 | 116 |
+| Three origins | 4.8 / 7.4 | 8.0 | 649 | 119 |
+| Three, and 2 ms between blocks | 5.2 / 7.6 | 6.9 | 478 | 99 |
+| Three, routed | 4.5 / 6.6 | 7.3 | 709 | 130 |
+| Three, routed, 2 ms | 4.8 / 6.9 | 6.1 | 482 | 101 |
+| The same, and certificates only in proposals; also the leader as collector | 4.9 / 7.2; 5.0 / 7.5 | 6.1; 6.6 | 480 | 100 |
+| Three, routed, 2.5 ms, and 1 ms between batches | 5.2 / 7.5 | 5.3 | 388 | 89 |
+| One origin, routed, with one batch per block, every 2 ms; 2.5 ms | 5.2 / 8.2; 5.2 / 8.0 | 5.0; 3.9 | 450; 369 | 94; 88 |
+| The leader as that origin, every 1.5 ms | 4.5 / 6.8 | 5.5 | 586 | 111 |
+| Every 2.5 ms | 5.1 / 7.7 | 3.9 | 370 | 85 |
+| Every 3 ms | 5.3 / 7.9 | 3.4 | 312 | 78 |
+
+No variant has a third of 0.7.0's cores or bytes, or a p99 of 6 ms. The last has 39% of its cores, at a lower latency. It cannot be the default: three origins already raised the peak's p99 from 16 to 21 ms, and
+payment messages at that rate saturated their append threads (3.2 s). A count that follows the load would have to move the writers during a sudden rise.
+
+A profile has no hot spot. On a busy machine with IFMA, half of the consensus thread's time is in the kernel, and a twentieth in signatures. So the time follows the number of wake-ups, at 30 to 100 µs each.
+A vote writes about 26 KB besides its entries, so a third of the bytes allows about 150 blocks a second.
+
+Not built: sending a light load's batches only to the leader, which would pass them on with its proposal. That has the costs of one origin without moving a writer.
+
+## The writes on separate machines
+
+There the log's stage took 3 ms at 3,000/s and 6 ms at the peak. A C program alternated ten kinds of write on idle machines of that kind, 300 times each. Median µs on two or three machines, and requests to the device:
+
+| Write | ext4 without a journal | ext4 with a journal, on a loop device, where the ledgers were |
+|---|---|---|
+| Log, 256 KiB into preallocated space | 523 to 732; 4 | 1,162 to 1,443; 9 |
+| The same into a file of one extent | 435 to 602; 3 | 1,101 to 1,353; 9 |
+| The same over written space | 376 to 567; 3 | 393 to 492; 2.3 |
+| Counter: slot, mirror, `fdatasync` | 322 to 471; 4 | 442 to 548; 3.4 |
+| Both writes at once through Linux AIO | 275 to 402; 4 | 327 to 398; 3.3 |
+| No mirror, as a bound | 251 to 385; 3 | 307 to 380; 2.3 |
+
+The device explains 1.4 ms at most, and two thirds of that came from the benchmark's file system. The rest is probably the wait for the previous write, and wake-ups on hosts that withhold processors: the stage has
+two, and one per request. Nothing was changed:
+
+- AIO saves 0.05 to 0.15 ms, and would put `unsafe` code into the enclave.
+- With a journal, zeros ahead of long writes would save 0.8 ms, and double the bytes. That suits a node with its own fast disk. It was not measured in a cluster.
+- Nodes add their zeros at the same block, so a quorum waits for that write. Random lengths would separate them. Three runs of each could not tell, because the host withheld up to 1.3 cores.
