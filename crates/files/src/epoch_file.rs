@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nuvale_types::{Epoch, EpochChain, EpochProof, generate_random_bytes};
+use nuvale_types::{Epoch, EpochChain, EpochProof, VerifyError, generate_random_bytes};
 use serde::Deserialize;
 use serde_json::value::{RawValue, to_raw_value};
 
@@ -206,8 +206,15 @@ fn add_proofs(epochs: &mut EpochChain, proofs: &[Box<RawValue>]) -> Result<(), F
         newest.is_some_and(|newest| newest.get() == proof.get())
     };
     let verified_count = usize::from(proofs.get(first_index).is_some_and(|it| is_verified(it)));
-    for proof in &proofs[first_index + verified_count..] {
-        epochs.extend(parse_json::<Arc<EpochProof>>(proof.get())?)?;
+    let mut index = first_index + verified_count;
+    let mut may_restart = index > 0;
+    while let Some(proof) = proofs.get(index) {
+        index += 1;
+        match epochs.extend(parse_json::<Arc<EpochProof>>(proof.get())?) {
+            // C12: a recovery needs the epoch that it ends, which `epochs` may have skipped.
+            Err(VerifyError::UnknownEpoch(_)) if std::mem::take(&mut may_restart) => index = 0,
+            result => result?,
+        }
     }
     Ok(())
 }

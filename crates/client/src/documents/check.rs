@@ -40,7 +40,7 @@ pub(super) fn check_documents(
     texts: &[impl AsRef<[u8]> + Sync],
 ) -> Vec<anyhow::Result<Checked>> {
     let mut documents = map_in_parallel(texts, |text| parse_document(text.as_ref()));
-    extend_epochs(epochs, &mut documents);
+    let proof_errors = extend_epochs(epochs, &mut documents);
     let certificates = verify_certificates(epochs, &documents);
     let format = epochs.get_envelope_format();
     let check_claim = |claim| match claim {
@@ -73,7 +73,13 @@ pub(super) fn check_documents(
             Ok(Checked::Certified { certificate: certificate.clone(), claim })
         }
     };
-    map_in_parallel(documents, |document| check_claim(document?.claim))
+    let mut results = map_in_parallel(documents, |document| check_claim(document?.claim));
+    for (index, proof_error) in proof_errors {
+        if let Err(error) = &mut results[index] {
+            *error = proof_error;
+        }
+    }
+    results
 }
 
 fn describe_error(error: &VerifyError, subject: &str, epochs: &EpochChain) -> anyhow::Error {
@@ -111,27 +117,39 @@ fn verify_claim(claim: &TreeClaim, certificate: &VerifiedCertificate) -> anyhow:
 }
 
 /// C4: adds the epochs that `documents` prove, and turns one with invalid proofs into an error.
-fn extend_epochs(epochs: &mut EpochChain, documents: &mut [anyhow::Result<Document>]) {
-    let mut add_proofs = |json: &str| -> anyhow::Result<()> {
+///
+/// C6: the document of a kept entry may carry the proof of an epoch that a recovery has dropped since. So an error
+/// after an unproved tail is returned with the document's index, and counts only if the claim fails too.
+fn extend_epochs(
+    epochs: &mut EpochChain,
+    documents: &mut [anyhow::Result<Document>],
+) -> Vec<(usize, anyhow::Error)> {
+    let mut add_proofs = |json: &str| -> anyhow::Result<Option<anyhow::Error>> {
         let proofs: Vec<Arc<EpochProof>> = parse_json(json).context("invalid `epoch_proofs`")?;
-        proofs.into_iter().try_for_each(|proof| {
+        for proof in proofs {
             let epoch = proof.record.change.epoch;
-            (epochs.extend(proof)).with_context(|| {
-                format!("invalid `epoch_proofs`{}", describe_earlier_loss(epochs, epoch))
-            })
-        })
+            if let Err(error) = epochs.extend(proof) {
+                let loss = describe_earlier_loss(epochs, epoch);
+                let error =
+                    anyhow::Error::new(error).context(format!("invalid `epoch_proofs`{loss}"));
+                return if loss.is_empty() { Err(error) } else { Ok(Some(error)) };
+            }
+        }
+        Ok(None)
     };
-    let mut last_verified_json = None;
-    for document in documents {
+    let (mut last_verified_json, mut proof_errors) = (None, Vec::new());
+    for (index, document) in documents.iter_mut().enumerate() {
         if let Ok(Document { epoch_proofs: Some(json), .. }) = *document
             && last_verified_json != Some(json)
         {
             match add_proofs(json) {
-                Ok(()) => last_verified_json = Some(json),
+                Ok(None) => last_verified_json = Some(json),
+                Ok(Some(error)) => proof_errors.push((index, error)),
                 Err(error) => *document = Err(error),
             }
         }
     }
+    proof_errors
 }
 
 /// Maps the text of each certificate in `documents` to the result of its verification.

@@ -7,9 +7,58 @@ use std::process::Command;
 use std::sync::Barrier;
 
 use nuvale_api::epoch_file::{extend_epoch_file, extend_from_file};
-use nuvale_client::{Cluster, EpochChain};
+use nuvale_client::{Cluster, EpochChain, verify_receipt};
+use nuvale_types::fixtures::{EpochEnd, EpochHistory, build_committee, sign_submission};
+use nuvale_types::{Epoch, MemberId, Position, Receipt, StreamHead, StreamId, StreamKey};
 
 use crate::mock::MockCluster;
+
+const UNPROVED_RECOVERY: EpochEnd = EpochEnd::Recovery { has_unproved_tail: true };
+
+#[test]
+fn a_client_that_skipped_an_epoch_loads_the_recovery_that_completes_its_change() {
+    let mut committed = EpochHistory::new(build_committee(4, 1));
+    let mut epochs = committed.epochs.clone();
+    committed.end_epoch(EpochEnd::Commit, |_| {});
+    let mut recovered = committed.clone();
+    committed.end_epoch(EpochEnd::Commit, |_| {});
+    epochs.extend(committed.epochs.proofs()[1].clone()).unwrap();
+    recovered.end_epoch(EpochEnd::Completion { has_unproved_tail: true }, |_| {});
+    recovered.end_epoch(UNPROVED_RECOVERY, |_| {});
+
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("cluster.epochs.json");
+    extend_epoch_file(&path, &recovered.epochs).unwrap();
+    extend_from_file(&mut epochs, &path).unwrap();
+    assert_eq!(epochs.current().epoch(), Epoch(3));
+}
+
+#[test]
+fn the_receipt_of_a_kept_entry_verifies_with_the_proof_of_a_dropped_epoch() {
+    let mut dropped = EpochHistory::new(build_committee(4, 1));
+    let stream = StreamKey { member_id: MemberId(0), stream_id: StreamId(0) };
+    let submission =
+        sign_submission(dropped.epochs.current(), stream, StreamHead::EMPTY, &["kept"]);
+    dropped.leaf_hashes.push(submission.leaf_hashes()[0]);
+    dropped.end_epoch(EpochEnd::Commit, |_| {});
+    let mut recovered = dropped.clone();
+    dropped.end_epoch(EpochEnd::Commit, |_| {});
+    recovered.end_epoch(UNPROVED_RECOVERY, |_| {});
+
+    let mut receipt = serde_json::json!(Receipt {
+        position: Position(0),
+        entry: submission.iter_entries().next().unwrap(),
+        inclusion_proof: dropped.leaf_hashes[1..2].to_vec(),
+        certificate: dropped.epochs.proofs()[0].certificate.clone(),
+    });
+    receipt["epoch_proofs"] = serde_json::json!(dropped.epochs.proofs());
+    verify_receipt(&mut recovered.epochs, receipt.to_string().as_bytes()).unwrap();
+
+    receipt["inclusion_proof"] = serde_json::json!(dropped.leaf_hashes[1..]);
+    receipt["certificate"] = serde_json::json!(dropped.epochs.proofs()[1].certificate);
+    let error = verify_receipt(&mut recovered.epochs, receipt.to_string().as_bytes()).unwrap_err();
+    assert!(error.to_string().contains("invalid `epoch_proofs`; "), "{error}");
+}
 
 #[tokio::test]
 async fn concurrent_writers_leave_the_newest_epoch_in_the_file() {
