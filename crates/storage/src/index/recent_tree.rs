@@ -54,7 +54,7 @@ impl RecentTree {
 
     /// Keeps the subtrees that extend the current size for longer than the others.
     pub fn record_commit(&mut self) {
-        for subtree in Subtree::cover_range(self.size..u64::MAX) {
+        for subtree in Subtree::cover_range(self.size..1 << (u64::BITS - 1)) {
             self.levels[subtree.level as usize].next_successor_index = Some(subtree.index);
         }
     }
