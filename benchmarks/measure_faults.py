@@ -17,12 +17,27 @@ from pathlib import Path
 from typing import Any
 
 WORKLOADS = Path(__file__).resolve().parent.parent / "workloads"
-# Long enough to open 4,000 streams.
-SETUP_S = 10
+PEAK_RATE = 150_000
 WARMUP_S = 2
-FAULT_AT_S = 4
+FAULT_AT_S = 3
 FOLLOWERS = 'nodes = ["leader+3", "leader+4"]'
 LEADERS = 'nodes = ["leader", "leader+1"]'
+BEHAVIORS = [
+    "abuse-rejoins",
+    "censor",
+    "delay-certificates",
+    "equivocate",
+    "flood-messages",
+    "forge-entries",
+    "forge-origins",
+    "hide-votes",
+    "misdate-blocks",
+    "repackage-batches",
+    "replay-batches",
+    "slow-leader",
+    "withhold-batches",
+    "withhold-votes",
+]
 # A node is current once it is at most this many entries behind: a fifth of a second at the peak.
 MAX_CURRENT_LAG = 30_000
 
@@ -32,27 +47,53 @@ class Scenario:
     """`step` is a step of a fault schedule without its time. It is undone after `outage_s`."""
 
     step: str = ""
-    duration_s: int = 9
+    duration_s: int = 7
     outage_s: int = 0
     workload: str = "peak"
+    # The seconds and the rate of each phase after the warmup. By default, the peak.
+    phases: tuple[tuple[int, int], ...] = ()
     node_count: int = 7
-    has_starved_nodes: bool = False
+    # These nodes share one core, by their offsets from the leader.
+    starved_offsets: tuple[int, ...] = ()
+
+    def get_setup_s(self) -> int:
+        """The time to open the workload's 400 or 4,000 streams."""
+        return 3 if self.workload == "peak" else 8
+
+    def build_workload(self) -> str:
+        text = (WORKLOADS / f"{self.workload}.toml").read_text()
+        warmup = "duration_s = 2, rate_start = 10_000, rate_end = 150_000, warmup = true"
+        phases = [f'{{ name = "warmup", {warmup} }}'] + [
+            f'{{ name = "{index}", duration_s = {span}, rate_start = {rate}, rate_end = {rate} }}'
+            for index, (span, rate) in enumerate(
+                self.phases or [(self.duration_s - WARMUP_S, PEAK_RATE)]
+            )
+        ]
+        text = re.sub(r"(?s)phases = \[.*?\n\]", f"phases = [{', '.join(phases)}]", text)
+        return re.sub(r"seed = \d+", f"seed = {random.randrange(2**32)}", text)
 
 
 SCENARIOS = {
-    "none": Scenario(),
-    "site-returns": Scenario(f'action = "kill", {FOLLOWERS}', duration_s=49, outage_s=30),
-    "restart": Scenario(f'action = "kill", {FOLLOWERS}', outage_s=1),
-    "starved": Scenario(has_starved_nodes=True),
-    "withheld-batches": Scenario(
-        f'action = "behavior", behavior = "withhold-batches", {FOLLOWERS}'
+    "none": Scenario(duration_s=12),
+    "site-returns": Scenario(f'action = "kill", {FOLLOWERS}', duration_s=46, outage_s=30),
+    "outage": Scenario('action = "kill"', duration_s=17, outage_s=5, workload="uniform"),
+    "overload": Scenario(
+        workload="overload", phases=((1, PEAK_RATE), (12, 8 * PEAK_RATE), (8, PEAK_RATE))
     ),
-    "slow-leaders": Scenario(f'action = "behavior", behavior = "slow-leader", {LEADERS}'),
-    "outage": Scenario('action = "kill"', duration_s=18, outage_s=5, workload="uniform"),
     "nine-lose-site": Scenario(
         'action = "kill", nodes = ["leader", "leader+3", "leader+6"]', node_count=9
     ),
 }
+for role, nodes, offsets in ("followers", FOLLOWERS, (3, 4)), ("leaders", LEADERS, (0, 1)):
+    SCENARIOS |= {
+        f"{role}:kill": Scenario(f'action = "kill", {nodes}'),
+        f"{role}:pause": Scenario(f'action = "pause", {nodes}'),
+        f"{role}:restart": Scenario(f'action = "kill", {nodes}', duration_s=8, outage_s=1),
+        f"{role}:starve": Scenario(starved_offsets=offsets),
+    } | {
+        f"{role}:{name}": Scenario(f'action = "behavior", behavior = "{name}", {nodes}')
+        for name in BEHAVIORS
+    }
 
 
 @contextlib.contextmanager
@@ -67,7 +108,7 @@ def run_cluster(executable: str, directory: Path, node_count: int) -> Iterator[N
         try:
             if not any(line.strip() == b"ready" for line in process.stdout or ()):
                 sys.exit("`nuvale dev` exited before it was ready")
-            time.sleep(2)
+            time.sleep(1)
             yield
         finally:
             process.terminate()
@@ -86,12 +127,11 @@ def read_status(executable: str, directory: Path) -> dict[str, Any]:
     return status
 
 
-def starve_followers(executable: str, directory: Path) -> None:
-    """Confines two followers to one core together."""
+def starve_nodes(executable: str, directory: Path, offsets: tuple[int, ...]) -> None:
     status = read_status(executable, directory)
-    node_ids = [(status["leader_id"] + offset) % len(status["nodes"]) for offset in (3, 4)]
+    node_ids = [(status["leader_id"] + offset) % len(status["nodes"]) for offset in offsets]
     pattern = (
-        f" node --cluster-dir {re.escape(str(directory))} --node ({node_ids[0]}|{node_ids[1]})$"
+        f" node --cluster-dir {re.escape(str(directory))} --node ({'|'.join(map(str, node_ids))})$"
     )
     for process_id in subprocess.check_output(["pgrep", "-f", pattern], text=True).split():
         subprocess.run(
@@ -121,9 +161,7 @@ def measure_scenario(arguments: argparse.Namespace, scenario: Scenario, director
     workload, faults, report_path, history = (
         directory / name for name in ("workload.toml", "faults.toml", "report.json", "history")
     )
-    text = (WORKLOADS / f"{scenario.workload}.toml").read_text()
-    text = text.replace("duration_s = 15", f"duration_s = {scenario.duration_s - WARMUP_S}")
-    workload.write_text(re.sub(r"seed = \d+", f"seed = {random.randrange(2**32)}", text))
+    workload.write_text(scenario.build_workload())
     duration = f", duration_s = {scenario.outage_s}" if scenario.outage_s else ""
     faults.write_text(
         f"steps = [{{ at_s = {FAULT_AT_S}, {scenario.step}{duration} }}]"
@@ -131,7 +169,7 @@ def measure_scenario(arguments: argparse.Namespace, scenario: Scenario, director
         else "steps = []"
     )
     with run_cluster(executable, cluster, scenario.node_count):
-        start_at = int(time.time()) + SETUP_S
+        start_at = int(time.time()) + 1 + scenario.get_setup_s()
         options = [
             f"--workload={workload}",
             f"--faults={faults}",
@@ -147,15 +185,17 @@ def measure_scenario(arguments: argparse.Namespace, scenario: Scenario, director
             [executable, "bench", f"--cluster-dir={cluster}", *options], stdout=subprocess.DEVNULL
         ) as bench:
             time.sleep(start_at + FAULT_AT_S + scenario.outage_s - time.time())
-            if scenario.has_starved_nodes:
-                starve_followers(executable, cluster)
+            if scenario.starved_offsets:
+                starve_nodes(executable, cluster, scenario.starved_offsets)
             if scenario.outage_s:
                 fields.append(f"current_after_s {measure_catch_up(executable, cluster, bench)}")
         if bench.returncode:
             sys.exit(f"`nuvale bench` exited with {bench.returncode}")
         if arguments.check:
             check = subprocess.run(
-                [executable, "check", f"--cluster-dir={cluster}", history], check=False
+                [executable, "check", f"--cluster-dir={cluster}", history],
+                check=False,
+                stdout=sys.stderr,
             )
             fields.append(f"check_exit_code {check.returncode}")
     report = json.loads(report_path.read_text())
@@ -164,13 +204,20 @@ def measure_scenario(arguments: argparse.Namespace, scenario: Scenario, director
         f"failed {report['total']['failed_count']}",
         f"view_changes {report['view_change_count']}",
     ]
+    if scenario.phases:
+        others = report["other_members"]
+        fields.append(
+            f"others_failed {others['failed_count']} others_p99_ms {others['p99_ms']:.0f}"
+        )
     return " ".join([*fields, "p99_ms", str(p99_ms[0]), "|", *map(str, p99_ms[1:])])
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("executable", type=os.path.abspath, help="the path of `nuvale`")
-    parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
+    parser.add_argument(
+        "scenarios", nargs="+", choices=SCENARIOS, metavar="SCENARIO", help=", ".join(SCENARIOS)
+    )
     parser.add_argument(
         "--check", action="store_true", help="record a history, and run `nuvale check` on it"
     )
