@@ -259,3 +259,8 @@ between 60 and 140 ms, and from 25 to about 100 ms with 0.7.0. Neither version w
 **Answer.** Nine 8-core machines and three generators ran each case twice, with a build without link-time optimization. They had no spare capacity that day: p99 was 70 to 200 ms before any fault, and one run of nine
 nodes reached 570 ms. No append failed in any run. Nine nodes kept a p99 of 130 to 800 ms after losing three. The returning site was still 2.3 and 0.8 million of 4.5 million entries behind after 18 s, and one run ended with seconds of 1 to 2.3 s,
 for a reason that was not examined. So the target of 10 s is met only in simulation: 8.5 s on `lan`, with p99 at most 14 ms.
+
+## What limits a returning site
+
+**Question for separate machines.** Is it the rate's feedback, the returning node, or its sources? Fixed rates of 300 MB/s and without a limit separate the three. One machine cannot:
+its disk would write seven copies of the peak and two of the gap.

@@ -52,3 +52,32 @@ one node has a byte limit.
 ## Open
 
 A process with one writer stays on a node that is at most 50 ms late: two nodes that send 20 ms late give a p99 of 45 ms.
+
+## One latency limit
+
+**Problem.** The comparison above caused a regression. On `measured`, at 127,500/s on 4,000 connections, seeds 1 and 5 have two machines that cannot keep up. Once the writers
+had left those, they sent no receipts, so the next two slowest nodes took their ranks. Over 1,000 writers a second then left healthy nodes in turn, each herd saturated its next node,
+and p99 exceeded 1 s without a fault. Counting the moves by their cause showed that, and switching the comparison off confirmed it. No bisection was run.
+
+The hedge delay failed in the backlog of an outage. It fell while no receipts arrived, and then doubled only once per latency, so 20 to 34 of the 80 MB/s that the nodes originated were hedges.
+
+**Design.** Both estimators measured the cluster's latency. One remains: the slowest recent receipt of each node, of which the third highest sets the limit. A node that the writers have left keeps its rank.
+It replaced the doubling levels, the rule for a node that is late again, the revocation and the rule for one node in use.
+
+Simulated, with all nodes down from second 4 to 9. Each cell has seeds 1 and 5. "Before" is the p99 in ms of second 2, where a value over 5,000 means that entries were still waiting at the outage.
+
+| Design | Before | Failed in a run of 12 s | Failed in 17 s |
+|---|---|---|---|
+| Two estimators | 7,667, 7,077 | 2, 259 | 9,279, 2,189 |
+| Without the comparison | 835, 501 | 65, 0 | |
+| The same with half the credit | 1,114, 569 | 78, 0 | |
+| The same with a quarter | 7,897, 7,929 | 90, 2,983 | |
+| No hedges and no moves | 9,699, 9,240 | 1,467, 337 | |
+| One limit, at twice the reference | 7,143, 1,019 | 0, 0 | |
+| The same, and one win moves a writer | 1,019, 643 | 2,465, 0 | |
+| The same, and a node sheds any number of writers at once | 6,422, 514 | 3,625, 0 | |
+| **One limit, at 1.5 times** | 565, 720 | 26, 0 | 209, 0 |
+
+[outage-recovery.md](outage-recovery.md#stragglers) has the remaining failures.
+
+**Cost.** A lone writer on a cluster that always takes over 25 ms tries two other nodes every 30 s. In a large cluster, three faulty nodes can raise the limit of a process that uses no others, for that long.

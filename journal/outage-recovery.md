@@ -53,3 +53,24 @@ came 1.1 to 1.3 s after the heal. Attempts now overlap, 250 ms apart. Between ne
 - That handshakes or the retry budget limit the reconnects. All 4,000 writers are connected 1 s after the nodes serve, and
   handshakes take 5% of the CPU time.
 - That small resent submissions cost much. There is about one per writer.
+
+## Stragglers
+
+With [one latency limit](hedging.md#one-latency-limit), the backlog drains without hedges, and a few writers still timed out on `measured`. The first guess was a node that lags. A trace of those writers
+showed hedges that won within 120 ms: a node shares its credit by member, so a member with many connections on one node waits two or three times as long as the others. That is under the hedge delay of 2 s.
+
+Failed appends of seeds 1, 5 and 6, simulated. The other three seeds had none.
+
+| Design | Failed |
+|---|---|
+| One latency limit | 209, 0, 0 |
+| Catch-up also yields if the backlog preceded it. It had taken up to 260 MB/s | 152, 15, 0 |
+| Also, the span covers the previous round | 172, 0, 12 |
+| Instead, a hedge is due after half of the entry's remaining time | 33, 0, 0 |
+| Both, with a span of 500 ms | 1,045, 1,112, 0 |
+| Also, overload is not detected in the 5 s after an outage | 0, 9, 0 |
+| **Also, a third of the remaining time** | 0, 0, 0 |
+
+The thousands were refusals. Rounds of over 1 s had restarted the detection of overload by accident, and the shorter ones did not.
+A span of 250 ms lowered the longest wait further, and slowed the drain. A fixed span cannot follow the arrivals once a commit takes longer than it, hence the previous round.
+The margin is small: these machines drain at 1.1 to 1.6 times the arrival rate.

@@ -14,3 +14,5 @@
 
 **Test:** `known_issue_no_append_times_out_after_all_nodes_are_down_for_five_seconds` is expected to fail. Its precondition, p99 under 1 s for the appends of
 second 2, no longer holds with seeds 1 and 5, and is a second expected failure. The change that caused that is not identified.
+
+**Fixed in 0.8.0:** see [hedging.md](../hedging.md#one-latency-limit) and [outage-recovery.md](../outage-recovery.md#stragglers). The test is now `no_append_times_out_after_all_nodes_are_down_for_five_seconds`.

@@ -8,7 +8,8 @@ use nuvale_types::{BargingMutex, BargingRwLock, Committee, Digest, NodeId};
 
 use crate::Timestamp;
 use crate::proximity::Proximity;
-use crate::writer::{HedgeDelay, NodeLatencies, ReceiptTiming};
+use crate::timeouts::MAX_PROBE_TIMEOUT;
+use crate::writer::{NodeLatencies, ReceiptTiming};
 
 /// How long after a fault no writer tries to return to the node.
 const RETURN_DELAY: Duration = Duration::from_secs(2);
@@ -77,20 +78,12 @@ impl ClusterHealth {
 
     /// Returns whether the writer should leave the node.
     pub(crate) fn record_receipt(&self, receipt: ReceiptTiming, now: Timestamp) -> bool {
-        let ReceiptTiming { node_id, latency, .. } = receipt;
-        let (max_faulty, mut health) = (self.0.0.read().quorums().max_faulty, self.lock_nodes());
-        if health.latencies.record_receipt(node_id, latency, max_faulty, now) {
-            health.hedge_delay.revoke_level(node_id);
-            return true;
-        }
-        health.hedge_delay.record_receipt(receipt, max_faulty, now)
-            && health.try_take_retry(node_id, now)
+        let max_faulty = self.0.0.read().quorums().max_faulty;
+        self.lock_nodes().latencies.record_receipt(receipt, max_faulty, now)
     }
 
     pub(crate) fn get_hedge_delay(&self, now: Timestamp) -> Duration {
-        let delay = &mut self.lock_nodes().hedge_delay;
-        delay.lower_level(now);
-        delay.get_duration()
+        self.lock_nodes().latencies.get_limit(now).min(MAX_PROBE_TIMEOUT)
     }
 
     pub(crate) fn get_committee(&self) -> Arc<Committee> {
@@ -139,7 +132,6 @@ struct NodeHealth {
 pub(crate) struct Health {
     nodes: BTreeMap<NodeId, NodeHealth>,
     pub proximity: Proximity,
-    pub hedge_delay: HedgeDelay,
     latencies: NodeLatencies,
 }
 

@@ -16,7 +16,7 @@ const PROBE_TIMEOUT_PER_NODE: Duration = Duration::from_millis(4);
 /// A cluster of `n` nodes doubles the timeout every `n` / this many probes. More of its nodes may be
 /// silent, and more share the probes.
 const NODES_PER_PROBE: usize = 7;
-const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many probes of one request run at once. A further one replaces the oldest.
 pub const MAX_PROBES: usize = 2;
 /// A node that answers within this latency is never slow.

@@ -50,7 +50,9 @@ impl CatchUpRate {
         }
         let min_latency = self.min_latencies.entry(peer).or_insert(latency);
         *min_latency = latency.min(*min_latency);
-        if latency > min_latency.mul_f64(LATENCY_FACTOR).max(settings.commit_allowance) {
+        // The lowest latency may already be that of a backlog, as after an outage.
+        let limit = min_latency.mul_f64(LATENCY_FACTOR).min(settings.min_view_timeout);
+        if latency > limit.max(settings.commit_allowance) {
             self.bytes_per_second =
                 (self.bytes_per_second * DECREASE_FACTOR).max(MIN_BYTES_PER_SECOND);
         } else {

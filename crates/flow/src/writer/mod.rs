@@ -4,7 +4,6 @@
 //! which node gets the submissions, and [`overload`] when to reject entries early.
 
 mod entry;
-mod hedge_delay;
 mod latencies;
 mod machine;
 mod overload;
@@ -26,8 +25,7 @@ pub use self::entry::{
     Backlog, EntryError, ProvedEntry, QueueLimit, QueuedEntry, SaltSource, StreamQuery,
     get_queue_cost,
 };
-pub(crate) use self::hedge_delay::{HedgeDelay, ReceiptTiming};
-pub(crate) use self::latencies::NodeLatencies;
+pub(crate) use self::latencies::{NodeLatencies, ReceiptTiming};
 use self::machine::Machine;
 use self::overload::OverloadDetector;
 use self::pacing::Pacing;

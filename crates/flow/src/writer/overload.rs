@@ -28,6 +28,8 @@ pub(super) struct OverloadDetector {
     /// The timeout of the newest entry.
     pub timeout: Duration,
     committed_at: Timestamp,
+    /// One period after an outage, in which reconnections and leader changes still raise the wait.
+    recovered_at: Timestamp,
     period: Option<BacklogPeriod>,
     /// The cost of the entries committed in the last complete period.
     limit_bytes: Option<usize>,
@@ -39,7 +41,10 @@ impl OverloadDetector {
         let threshold = self.timeout / BACKLOG_DIVISOR;
         let wait = self.timeout.saturating_sub(deadline.saturating_sub(now));
         let gap = now.saturating_sub(std::mem::replace(&mut self.committed_at, now));
-        if wait < threshold || gap > threshold {
+        if wait.min(gap) > threshold {
+            self.recovered_at = now + self.timeout / PERIOD_DIVISOR;
+        }
+        if wait < threshold || now < self.recovered_at {
             (self.period, self.limit_bytes) = (None, None);
             return;
         }

@@ -2,9 +2,9 @@
 //!
 //! A writer *hedges* an overdue submission: it keeps its call, and sends a copy on a standby call to
 //! another node. The standby *wins* if it proves the submission first, or if its copy is the one that
-//! commits. The writer leaves its node after two wins, or when [`super::NodeLatencies`] or
-//! [`super::HedgeDelay`] blames the node for a late receipt. The standby call also prepares a planned move:
-//! to the node that the current one suggests, or back to the preferred one.
+//! commits. The writer leaves its node after two wins, or when [`super::NodeLatencies`] blames the node for
+//! its late receipts. The standby call also prepares a planned move: to the node that the current one
+//! suggests, or back to the preferred one.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -201,7 +201,9 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     fn find_overdue_time(&self) -> Option<Timestamp> {
         let stalled_at = self.routing.stall?.started_at + self.machine.pacing.suggested_interval;
         let backlog_time = TIME_PER_IN_FLIGHT_BYTE * self.machine.get_sent_bytes() as u32;
-        Some(stalled_at + backlog_time + self.routing.hedge_delay)
+        // In a backlog the delay is long, and must leave the oldest entry time for two standbys.
+        let max_delay = self.machine.get_deadline()?.saturating_sub(stalled_at) / 3;
+        Some(stalled_at + backlog_time + self.routing.hedge_delay.min(max_delay))
     }
 
     fn is_overdue(&self, now: Timestamp) -> bool {
@@ -294,10 +296,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         match standby.win_count < WINS_PER_MOVE {
             // The budget limits the hedges that are in vain.
             true => self.rotation.router.health.lock_nodes().refund_retry(standby.call.node_id),
-            false => {
-                self.get_health().lock_nodes().hedge_delay.revoke_level(self.node_id);
-                self.leave_slow_node(now)
-            }
+            false => self.leave_slow_node(now),
         }
     }
 

@@ -265,7 +265,7 @@ fn writer_keeps_its_node_and_its_backlog_while_all_nodes_are_paused() {
     world.behaviors = [Behavior::Honest; 7];
     world.run_load(20, 5, 1);
     assert!(world.wait_for_receipts() <= 2 * STEP);
-    assert_eq!(world.send_count, 14, "the backlog takes one submission per second of the pause");
+    assert_eq!(world.send_count, 18, "the backlog takes two submissions per second of the pause");
     assert_eq!((world.count_writers_on(0), world.clients[0].calls.len()), (1, 1));
 }
 
@@ -480,7 +480,7 @@ fn lasting_overload_rejects_entries_before_any_times_out() {
 }
 
 #[test]
-fn backlog_commits_in_submissions_of_one_second_each() {
+fn backlog_commits_in_submissions_of_half_a_second_each() {
     let mut world = World::new(1);
     world.behaviors = [Behavior::Paused; 7];
     world.run_load(4500, 5, 1);
@@ -490,7 +490,15 @@ fn backlog_commits_in_submissions_of_one_second_each() {
     }
     assert_eq!(world.send_count, 1, "the rest waits for the receipt");
     world.wait_for_receipts();
-    assert_eq!(world.send_count, 5);
+    assert_eq!(world.send_count, 9);
+}
+
+#[test]
+fn backlog_does_not_grow_while_a_commit_takes_over_a_second() {
+    let mut world = World::new(7);
+    world.behaviors = [Behavior::Delayed(Duration::from_secs(2)); 7];
+    world.run_load(30_000, 50, 1);
+    world.wait_for_receipts();
 }
 
 #[test]

@@ -5,7 +5,6 @@ use std::path::Path;
 use nuvale_bench::faults::FaultSchedule;
 use nuvale_bench::workload::Workload;
 use nuvale_simulator::timed::{Profile, Simulation, SimulationReport};
-use nuvale_test_support::expect_failure;
 use rayon::prelude::*;
 
 const CONNECTION_COUNT: u64 = 700;
@@ -60,22 +59,19 @@ fn outages_meet_the_limits_with_other_seeds() {
         .for_each(|((action, nodes), seed)| drop(check_outage(action, nodes, seed)));
 }
 
-/// At 127,500 appends a second on 4,000 connections. Some seeds pass.
+/// At 127,500 appends a second on 4,000 connections.
 #[test]
-fn known_issue_no_append_times_out_after_all_nodes_are_down_for_five_seconds() {
+fn no_append_times_out_after_all_nodes_are_down_for_five_seconds() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
     let profile = Profile::load(&directory.join("profiles/measured.toml")).unwrap();
     let workload = Workload::load(&directory.join("uniform.toml"), 0.85).unwrap();
     let faults = FaultSchedule::load(&directory.join("faults/all-killed.toml")).unwrap();
-    let run_seed = |seed| {
+    let count_failed_appends = |seed| {
         let simulation = Simulation::new(profile.clone(), workload.clone(), 7);
         let report = Simulation { faults: faults.clone(), seed, ..simulation }.run().unwrap();
-        (report.clients.seconds[2].latency.p99_ms, report.clients.total.failed_count)
+        assert!(report.clients.seconds[2].latency.p99_ms < 1000.0, "{report}");
+        report.clients.total.failed_count
     };
-    let (earlier_p99s_ms, failed_counts): (Vec<_>, Vec<_>) =
-        (1..=6).into_par_iter().map(run_seed).unzip();
-    println!("{earlier_p99s_ms:?} {failed_counts:?}");
-    // A separate known issue: the cluster must keep up with the load before the outage.
-    expect_failure(earlier_p99s_ms.iter().all(|p99_ms| *p99_ms < 1000.0));
-    expect_failure(failed_counts.iter().all(|count| *count == 0));
+    let failed_counts: Vec<_> = (1..=6).into_par_iter().map(count_failed_appends).collect();
+    assert_eq!(failed_counts, [0; 6]);
 }
