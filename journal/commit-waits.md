@@ -44,8 +44,74 @@ So the echoes are not free on these machines. Either their hop of about 2 ms out
 
 Two thirds of the peak's latency lie outside that row. Without the group interval, the first row was 12.0 ms, so it is not that interval. The client's hops take about 4 ms at 3,000/s, and the rest is unexplained.
 
-## Not tried
+## A trace of single appends
 
-- A trace of single appends through the client, to split that first row.
-- Sending an echo before the same step executes the block. The enclave's request now leaves after that.
-- Echoes to the nodes of the nearest quorum only, which would save a third of their packets across sites.
+The questions for separate machines were: where do a median and a slow append wait, and which waits does the product control? A disposable build (TRACE_COMMIT) logged
+one entry in 128 at the client, and every batch, proposal, echo, write and vote at the nodes. The least delay in each direction gave the clocks' offsets.
+The voter's steps are those of the vote that completed the origin's certificate. *Median* is the mean of the middle half of the appends, and *tail* that of the slowest 3%.
+
+Each column has two to four runs, with three generator machines. The hosts withheld 1.4 to 2 of each machine's 8 cores on average, and between none and 65% of a single machine's time.
+
+| Step, in ms | Slow disk, peak: median | Tail | Peak: median | Tail | 3,000/s | Sites, peak | Sites, 3,000/s |
+|---|---|---|---|---|---|---|---|
+| The client's queue, group and signature | 7.8 | 21.4 | 4.8 | 7.3 | 0.5 | 6.2 | 0.8 |
+| Hop to the origin, and the wait for its next batch | 6.8 | 43.5 | 4.3 | 39.4 | 2.1 | 5.6 | 3.9 |
+| The origin verifies | 0.8 | 2.2 | 0.4 | 4.9 | 0.1 | 0.5 | 0.1 |
+| Hop to the leader, which verifies | 4.8 | 18.9 | 2.8 | 16.6 | 1.5 | 4.3 | 2.0 |
+| The wait for a proposal, and its signature | 2.7 | 2.6 | 2.1 | 2.7 | 1.9 | 2.8 | 2.3 |
+| Hop to the voter | 4.4 | 5.8 | 3.3 | 6.2 | 2.4 | 4.0 | 3.4 |
+| The last batch, and validation | 2.4 | 3.9 | 2.0 | 4.4 | 0.9 | 1.6 | 0.8 |
+| The log's write, and the wait for the previous one | 11.5 | 12.7 | 2.8 | 4.3 | 1.5 | 2.3 | 1.3 |
+| The wait for the lock, or for the previous counter write | 1.3 | 2.6 | 2.8 | 2.8 | 1.6 | 5.3 | 4.9 |
+| The counter's write | 5.6 | 6.9 | 2.4 | 2.8 | 1.3 | 1.9 | 1.8 |
+| Hop to the origin, and the certificate | 4.7 | 12.0 | 3.2 | 10.5 | 1.9 | 5.2 | 3.7 |
+| The index | 0.9 | 1.9 | 0.5 | 2.3 | 0.2 | 0.5 | 0.1 |
+| Hop to the client, which verifies | 5.5 | 21.9 | 2.7 | 8.6 | 1.3 | 4.9 | 3.2 |
+
+- **Five hops are half of the median,** and the protocol has none to spare. A hop takes 1 ms between quiet machines, and 3 to 5 ms on loaded hosts.
+- **The log's 6 ms were the test's disk.** The first series kept the ledgers on a loop device, where a write takes 9 requests. On the machines' own disks it takes 4, and its median is 0.7 ms. All later series use those, with the same syncs.
+- **A fast disk exposes the echo round.** With `enclave-only` the ninth row is 0 to 0.7 ms. So the rule costs one hop less the log's write: 1.5 to 2.5 ms on a LAN, and 4 to 5 ms across sites, where the quorum needs all five near nodes twice. Sending the echo sooner cannot hide that. A vote whose counter write does not wait for the lock is unsound ([echo-round.md](echo-round.md)).
+- **The tail is a slow machine at either end of the client's connection,** and not the commit rule. In one run, a generator whose host withheld 7% of its time measured 22 / 40 ms, while one with 65% measured 100 / 230 and then fell behind for good.
+- **I found no cause for a p99 above that of 0.7.0, and could not reproduce it.** In four clusters its median was 242, 33, 64 and 58 ms, and in a fifth 100, against 154, 54, 84, 86 and 127. I had suspected hedges and the moves of writers. There were at most 3 hedges and 30 moves a second, and without either the tail was no shorter.
+
+## Variants that take turns every 400 ms
+
+Runs that alternate every 10 s could not resolve 20%, because a host changes its speed within seconds. So the disposable build chose its settings by the wall clock, on all machines at once, and
+13 variants took turns within runs of 40 s. Each slot's median, without its first 90 ms, was divided by the median of the 12 slots around it. About 125 slots per variant,
+at the peak on a LAN and across sites, gave a standard error of 1.2%. The p50 was 30 and 48 ms.
+
+| Change, alone | p50 | Kept |
+|---|---|---|
+| None | -0.5% | |
+| **Half the batch interval**, which was near its limit of 4 ms | -5.6% | BATCH_KEPT |
+| Twice the batch interval | +10.5% | |
+| **A group interval that shrinks with the square root of the group's size above 4** | -4.2% | Yes. The writer scaled it in this test. The node does now, so every client gains |
+| Half, and twice the group interval | -1.0%, +1.7% | No |
+| Half, and twice the block interval | +3.2%, +0.1% | No |
+| The leader does not wait for its disk | -0.8% | No |
+| Followers read batches at once | -1.1% | No |
+| The echo's request precedes validation, and a batch goes to the leader first | -2.3% | No: within two standard errors of no change |
+| Votes for nodes without a role wait for the next echo's packet | -0.9% | No |
+| SDK turns of 600 µs, not 200 | -0.5% | No |
+
+A model of 400 Poisson writers with Zipf rates had predicted the second gain. At 35,000 submissions a second, one interval for all makes an entry wait 3.1 ms on average, and one that follows
+the square root of the writer's rate 2.6 ms. A least gap between sends, in place of a wait from the first entry, gives 3.8 ms.
+
+## Designs that need a run each
+
+Four or five rounds each. The cells are median p50 / p99 at the peak, and one round's ratios varied by a factor of 2.
+
+| Design | Without | With | Result |
+|---|---|---|---|
+| Constant intervals of 1.5 and 2 ms, and groups of 3 ms | LAN 27 / 70, sites 29 / 54 | 26 / 64, 30 / 54 | No gain |
+| The shortest waits everywhere: 0.5, 1 and 1 ms | LAN 26 / 112, sites 55 / 275 | 59 / 165, 60 / 125 | **Worse: one run collapsed to 1.2 s.** The intervals that follow the latency are what keeps a loaded host stable, so they stay |
+| Also a consensus thread that spins for 3 ms | | 133 / 720, 70 / 369 | Worse. The host withholds more from a machine that uses more |
+| 3 ingress nodes, a collector and handovers, on the most loaded hosts | 110 / 231 | 48 / 107 | I took this for the design. It did not recur |
+| 3 ingress nodes and handovers, on quiet hosts | 18 / 33 | 19 / 73 | No gain |
+| 4 ingress nodes, with the ranking of [large-cluster-tails.md](large-cluster-tails.md), in runs of 40 s | LAN 32, sites 50 / 148 | 33, 47 / 135 | Within the noise, with 5 to 18 changes of roles per run. It stays off up to 12 nodes |
+| A collector of echoes across sites | 30 / 54 | 35 / 83 | Worse by its hop |
+| Votes only to the leader and ingress nodes, echoes to all | LAN 26 / 64, sites 30 / 54 | 27 / 54, 29 / 50 | No gain |
+| No write of the counter's mirror, as a bound | 19 / 73 | 25 / 47 | No gain |
+| Six generator machines, not three | 59 / 242 | 60 / 118 | Used from then on |
+
+One series lost its nodes' traces, which exceeded the limit for results.
