@@ -46,7 +46,7 @@ Two thirds of the peak's latency lie outside that row. Without the group interva
 
 ## A trace of single appends
 
-The questions for separate machines were: where do a median and a slow append wait, and which waits does the product control? A disposable build (TRACE_COMMIT) logged
+The questions for separate machines were: where do a median and a slow append wait, and which waits does the product control? A disposable build (the commit "Add the patch that traces single appends") logged
 one entry in 128 at the client, and every batch, proposal, echo, write and vote at the nodes. The least delay in each direction gave the clocks' offsets.
 The voter's steps are those of the vote that completed the origin's certificate. *Median* is the mean of the middle half of the appends, and *tail* that of the slowest 3%.
 
@@ -72,7 +72,7 @@ Each column has two to four runs, with three generator machines. The hosts withh
 - **The log's 6 ms were the test's disk.** The first series kept the ledgers on a loop device, where a write takes 9 requests. On the machines' own disks it takes 4, and its median is 0.7 ms. All later series use those, with the same syncs.
 - **A fast disk exposes the echo round.** With `enclave-only` the ninth row is 0 to 0.7 ms. So the rule costs one hop less the log's write: 1.5 to 2.5 ms on a LAN, and 4 to 5 ms across sites, where the quorum needs all five near nodes twice. Sending the echo sooner cannot hide that. A vote whose counter write does not wait for the lock is unsound ([echo-round.md](echo-round.md)).
 - **The tail is a slow machine at either end of the client's connection,** and not the commit rule. In one run, a generator whose host withheld 7% of its time measured 22 / 40 ms, while one with 65% measured 100 / 230 and then fell behind for good.
-- **I found no cause for a p99 above that of 0.7.0, and could not reproduce it.** In four clusters its median was 242, 33, 64 and 58 ms, and in a fifth 100, against 154, 54, 84, 86 and 127. I had suspected hedges and the moves of writers. There were at most 3 hedges and 30 moves a second, and without either the tail was no shorter.
+- **I found no cause for a p99 above that of 0.7.0, and it recurred in one of four clusters.** Its median was 242, 64, 58 and 100 ms, against 154, 84, 86 and 127. I had suspected hedges and the moves of writers. There were at most 3 hedges and 30 moves a second, and without either the tail was no shorter.
 
 ## Variants that take turns every 400 ms
 
@@ -83,7 +83,7 @@ at the peak on a LAN and across sites, gave a standard error of 1.2%. The p50 wa
 | Change, alone | p50 | Kept |
 |---|---|---|
 | None | -0.5% | |
-| **Half the batch interval**, which was near its limit of 4 ms | -5.6% | BATCH_KEPT |
+| **Half the batch interval**, which was near its limit of 4 ms | -5.6% | As a limit of 2 ms, or a quarter of the group interval if that is longer. One machine is below the first at the peak, and above the second on 4,000 connections |
 | Twice the batch interval | +10.5% | |
 | **A group interval that shrinks with the square root of the group's size above 4** | -4.2% | Yes. The writer scaled it in this test. The node does now, so every client gains |
 | Half, and twice the group interval | -1.0%, +1.7% | No |
