@@ -104,6 +104,9 @@ and votes to the leader and the ingress nodes, which is 41 messages per block an
 No variant has a third of 0.7.0's cores or bytes, or a p99 of 6 ms. The last has 39% of its cores, at a lower latency. It cannot be the default: three origins already raised the peak's p99 from 16 to 21 ms, and
 payment messages at that rate saturated their append threads (3.2 s). A count that follows the load would have to move the writers during a sudden rise.
 
+The leader now waits for its whole commit latency, up to 2 ms, and not for half of it. The rows with and without 2 ms give its gain: 14% of the cores and 17% of the bytes, for 0.2 to 0.4 ms.
+The rule itself was not timed, nor with seven origins.
+
 A profile has no hot spot. On a busy machine with IFMA, half of the consensus thread's time is in the kernel, and a twentieth in signatures. So the time follows the number of wake-ups, at 30 to 100 µs each.
 A vote writes about 26 KB besides its entries, so a third of the bytes allows about 150 blocks a second.
 

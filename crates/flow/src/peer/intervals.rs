@@ -10,8 +10,8 @@ use crate::limits::PING_INTERVAL;
 const MIN_LARGE_CLUSTER_NODES: usize = 20;
 /// About the commit latency of a small cluster with idle processors. Only the excess is a queue.
 const UNLOADED_LATENCY: Duration = Duration::from_millis(3);
-/// Up to this interval, the leader proposes only twice per latency. Each block costs every node two
-/// synchronous writes, which is most of its work at low rates: see `journal/vote-writes.md`.
+/// Each block costs every node two synchronous writes, which is most of its work at low rates: see
+/// `journal/vote-writes.md`. A shorter latency replaces it, so a caller that awaits each receipt never waits.
 const LIGHT_LOAD_BLOCK_INTERVAL: Duration = Duration::from_millis(2);
 const SMALL_CLUSTER_SENDS_PER_LATENCY: u32 = 4;
 const MAX_SMALL_CLUSTER_INTERVAL: Duration = Duration::from_millis(4);
@@ -39,7 +39,7 @@ impl SendInterval {
                 commit_latency.saturating_sub(UNLOADED_LATENCY) / SMALL_CLUSTER_SENDS_PER_LATENCY
             }
             Self::Block => (commit_latency / SMALL_CLUSTER_SENDS_PER_LATENCY)
-                .max(LIGHT_LOAD_BLOCK_INTERVAL.min(commit_latency / 2)),
+                .max(LIGHT_LOAD_BLOCK_INTERVAL.min(commit_latency)),
         };
         interval.min(MAX_SMALL_CLUSTER_INTERVAL)
     }
