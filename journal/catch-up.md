@@ -264,3 +264,27 @@ for a reason that was not examined. So the target of 10 s is met only in simulat
 
 **Question for separate machines.** Is it the rate's feedback, the returning node, or its sources? Fixed rates of 300 MB/s and without a limit separate the three. One machine cannot:
 its disk would write seven copies of the peak and two of the gap.
+
+**The roofline.** To be current in 10 s, a node takes 2.25 GB and the growth of 0.75 GB: 300 MB/s, or 600,000 entries a second. It repeats no member signature. It must hash and index each entry, because nothing else ties a page
+to its certificate. Measured at 1.15 million a second, an entry costs 1.25 µs on the two `catch-up` threads, 0.35 µs on `consensus` and 0.27 µs on `committer`, so those threads allow 1.6 million. Each of five sources sends 180 MB/s more, for a third of a core.
+
+**Answer.** Machines of 8 cores, without link-time optimization, and one run per row. The healthy p99 was 60 to 200 ms, and no append failed.
+
+| Machines | Rate | The two nodes are current after | Entries a second, in thousands | p99 meanwhile |
+|---|---|---|---|---|
+| With AVX-512 | Feedback | 7.8 and 10.0 s | 570 to 1,150 | 102 to 151 ms |
+| | 300 MB/s | 9.0 and 10.3 s | 560 to 820 | 126 to 1,229 ms. It rose before the nodes returned |
+| | No limit | 6.0 and 10.5 s | 840 to 1,240, and 490 to 800 on a machine whose host withheld two cores | 84 to 254 ms, as before |
+| Others, without | Feedback | Not in 14 s | 200 to 780 | 58 to 240 ms |
+| | Feedback | Not in 14 s | 160 to 830 | 87 to 877 ms, highest at the lowest rate |
+
+So the transfer suffices, and the feedback is the limit. Its baseline is each peer's lowest report, and these machines vary by more than its factor of 1.5 by themselves. The rate then falls to its minimum, which gains the appends nothing.
+
+One shared disk shows the opposite. After a restart of 1 s, the rate reaches 460 MB/s within the 0.55 s of the catch-up, the slowest receipts rise from 30 to 55 ms, and the view change follows on the busy disk and takes 30 to 45 ms instead of 10.
+That second has a p99 of 48 to 83 ms. With a fixed 25 MB/s, p99 stayed at 27 ms, and the nodes were not current in 4 s. Both point to a controller that compares the latency with and without its own traffic. It was not built.
+
+**Voting before the gap is filled** was rejected on paper. A returning node could adopt a snapshot (J2) and fetch the gap as history. The same bytes would move, each restart would add a part to its log and archive for good,
+and it would lack the chain of its last vote, which it needs to report if the quorum then depends on it (R3).
+
+**Two slow disks.** With two followers limited to 20 MiB/s and 200 operations a second, in one run, no append failed and the leader stayed. p99 rose from about 65 ms to between 760 and 1,565 ms for three generators, and was 120 ms after 7 s.
+Such a node commits until 64 MiB wait for its log, and then lags more and more. The likely cause of the delay is that its writers wait for a late receipt that was requested after the first one.

@@ -69,3 +69,10 @@ Three round trips from the confirmation were too many: a quorum with a lagging n
 With 31 nodes, `commit_allowance` is 45 ms, so on the profile `measured` a leader that adds 60 ms stays within the proposal limit.
 
 Leaders that send only timeouts still get the extended timeout after [a long outage](bugs/bug-faulty-leaders-get-the-backoff.md), and can hide [a slow disk](bugs/bug-silent-voters-hide-slow-counter.md).
+
+## A shorter verdict
+
+Two slow leaders in a row, on a quiet machine at the peak, one run each. With 400 ms of slow time the second is replaced after 0.86 s, and the first two seconds have a p99 of 152 and 18 ms.
+With 240 ms it is 0.60 s, and 138 and 16 ms. Both meet the target, so the limit that is less likely to blame an honest leader stays.
+
+Two leaders that run `repackage-batches` are replaced after 0.89 s, but p99 is 1,950, 1,319 and 342 ms in the first three seconds. The cause of that slow drain was not examined.

@@ -22,3 +22,6 @@ Slower growth would only lengthen the stop with a [slow disk](bug-silent-voters-
 **Tests.** `known_issue_leaders_that_send_only_timeouts_do_not_get_the_backoff_of_a_burst` and `known_issue_faulty_leaders_do_not_get_the_timeout_extension` are expected to fail.
 
 **In 0.8.0** the case of the burst meets its target: see [judging-the-leader.md](../judging-the-leader.md). The long outage remains.
+
+**Not built.** The extension could grow only in views for which a quorum has reported, if followers received the reports and started their timers then. That covers an outage in which no quorum can report,
+and none that affects only the leader's links. A follower that has lost a report would need another way to time out.
