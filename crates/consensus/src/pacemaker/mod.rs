@@ -145,13 +145,7 @@ impl Pacemaker {
             let leader_id = self.config.committee.get_leader(self.view);
             self.suspensions.record_failure(leader_id, self.config.quorums().max_faulty, now);
         }
-        // R3: a rejoin record must not erase what the leader has done so far.
-        let committee = &self.config.committee;
-        match committee.get_leader(view) == committee.get_leader(self.view) {
-            true => self.watchdog.restart(now),
-            false => self.watchdog = Watchdog::new(&self.config, now),
-        }
-        self.view = view;
+        (self.view, self.watchdog) = (view, Watchdog::new(&self.config, now));
     }
 
     /// The timers skip the pause. If it restarted them, repeated pauses would keep a failed leader.

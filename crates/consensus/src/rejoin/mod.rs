@@ -288,9 +288,11 @@ impl Rejoin {
             {
                 self.ended_view = context.view;
                 self.view_end_deadline = context.now + context.config.settings.rejoin_timeout;
-                // The same node leads the next view, so faulty nodes cannot pass the leadership to each other.
-                let node_count = context.config.quorums().node_count as u64;
-                timeout_view = Some(View(context.view.0 + node_count - 1));
+                // A record never makes its own signer the leader.
+                let is_signer_next =
+                    context.config.committee.get_leader(context.view.next()) == record.node_id;
+                timeout_view =
+                    Some(if is_signer_next { context.view.next() } else { context.view });
             }
         }
         timeout_view
