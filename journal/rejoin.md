@@ -122,3 +122,16 @@ Wrong guesses:
   committer enough time. That wait has a unit test.
 - Recording a timeout refreshes the host's copy of the counter. That masks a stale last vote from an ended epoch, so the
   scripted test of that case passes without its guard. A unit test of the core fails without it.
+
+## Keeping the leader
+
+A record could end its view with a timeout for the next `n - 1` views, so that the same node leads again. That deletes the rule about the record's signer. The commit "Keep the leader when a rejoin record ends its view" has it, and the next one removes it.
+On a quiet machine at the peak, in ms:
+
+| Fault of two followers | The next node leads | The same node leads |
+|---|---|---|
+| `abuse-rejoins`, p99 of the first two seconds, one run each | 240, 24 | 23, 23 |
+| A restart, p99 of the second of the rejoin, two runs each | 56, 48 | 71, 83 |
+
+The guess that a new leader makes a restart expensive was wrong: [the catch-up](catch-up.md#what-limits-a-returning-site) is. Both variants meet the target under `abuse-rejoins`.
+With the variant, 157 of the simulator's 158 scripted and random tests pass. `a_restored_node_does_not_report_although_its_old_votes_are_replayed` relies on a record to make its faulty node the leader, and needs another setup.
