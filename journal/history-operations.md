@@ -53,6 +53,10 @@ It now takes all queued pages, and executes 4 MiB while a second thread stores t
 file system on a busy machine, they gave 504, 506 and 571 MB/s against 325, 446 and 429, and 3.0 s in that thread. Its peak memory rose from 240 to 370 MiB. Four hashing threads in place of two gained nothing there.
 A thread per page was rejected by reading: pages arrive out of order, so one releases many blocks and the next none.
 
+On a quiet machine, three runs fetched the second half of 2,000 MB at 540, 605 and 553 MB/s, which is 30% to 41% of the disk's writes. p99 was 16.1, 12.4 and 16.0 ms, against 8.2, 6.8 and 7.2 before the transfer.
+Both aims are missed. The earlier code was not run there, so the pipeline's effect on p99 is unknown. All seven nodes share that disk, and the adaptive rate was not recorded, so it may be the limit. The next steps are to
+record it, and to try shorter writes for the history, behind which a vote's write would wait less.
+
 ## Wrong guesses
 
 - "An export takes 1.6 times as long for ten times the history." It replays the log since the last snapshot of the index, which is 0 to 384 MiB at any age. In three alternating runs with other

@@ -69,3 +69,6 @@ At 150,000/s, p99 with 4,000 epochs was 22 ms in one run, beside 11 and 22 ms fo
 a second key, the members signed with the first, and the profile showed single verifications after failed batches.
 
 A joining node still verifies every proof of its snapshot once, in one thread. The check of a change's identities (C7) visits only [the keys that each epoch retires](small-proofs.md).
+
+The scenarios are now `state:new`, `state:streams` and `state:epochs`, and the new ledger has no epoch at all. [performance.md](../docs/reference/performance.md#an-old-ledger) has their figures from a quiet machine.
+`status` takes 1.22 times as long with the idle streams and 1.17 times with the epochs. Both of those ledgers have an epoch file, which the new one lacks.

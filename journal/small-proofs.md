@@ -60,7 +60,8 @@ a completion without an unproved tail cannot add it later, so its audit fails un
 | Epoch file, bytes | 0 | 39,119 | 40,703 | 46,290 | 46,291 |
 
 That run ended between 2,000 and 3,000 rotations, when one `submit` got no commit within 60 s. The machine's load average was above 400 then, and the nodes' logs were not kept, so the cause is unknown.
-A second run of the same build passed 3,000 rotations, with a receipt of 7,989 B, and was then stopped.
+A second run of the same build passed 3,000 rotations, with a receipt of 7,989 B, and was then stopped. A third, of a later build, passed all 4,000 with a receipt of 7,711 B. Its slowest `submit` took 8.1 s at a load average of 200, and the
+others at most 4.6 s, always under such load. Starvation is therefore likely, and not proved. The script now prints the nodes' logs after a failure.
 
 `generate_ledger --epoch-count=4001` gives each of 400 members a second key, and rotates it. Its receipt has 8,897 B, and the independent verifier accepts it. The
 table has the CPU time of a command in ms, on a new ledger and on that one. Each figure is the median of 15 alternating runs of an optimized build.
