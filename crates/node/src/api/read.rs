@@ -280,7 +280,7 @@ fn certify_entries(
         && groups.len() < MAX_CERTIFIED_GROUPS
         && (groups.is_empty() || Instant::now() < deadline)
     {
-        let CertifiedGroup { entry_count, certificate, size } =
+        let CertifiedGroup { entry_count, certificate, size, first_header } =
             reader.certify_first_entries(remaining)?;
         let group = remaining.split_off(..entry_count).expect("the group is a prefix");
         let runs = group.chunk_by(|left, right| left.next() == *right);
@@ -288,7 +288,7 @@ fn certify_entries(
             reader.prove_range(0..size, runs.map(|run| run[0].0..run[0].0 + run.len() as u64))?;
         // The parent of the first block may be in a gap of the history. The client then asks other nodes.
         let ancestors =
-            reader.list_ancestor_headers(&certificate.header, group[0]).unwrap_or_default();
+            reader.list_ancestor_headers(&certificate.header, &first_header).unwrap_or_default();
         groups.push(proto::CertifiedGroup {
             ancestor_headers: ancestors.iter().map(|header| encode(header).into()).collect(),
             entry_count: entry_count as u32,

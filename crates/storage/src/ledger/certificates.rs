@@ -25,6 +25,8 @@ pub struct CertifiedGroup {
     pub certificate: Arc<Certificate>,
     /// Of the checkpoint that the certificate commits.
     pub size: u64,
+    /// Of the block that appended the first entry.
+    pub first_header: Header,
 }
 
 impl LedgerReader<'_> {
@@ -37,7 +39,7 @@ impl LedgerReader<'_> {
             let header = self.iter_headers_from(positions[index as usize].0)?.next();
             header.expect("an entry has a block")
         };
-        let Header { epoch, view, timestamp_ms: first_ms, .. } = read_header(0)?;
+        let first_header @ Header { epoch, view, timestamp_ms: first_ms, .. } = read_header(0)?;
         // A misdated header gets no vote, so it ends its view. It may have the time of any later one.
         let is_late = |index| {
             let header = read_header(index)?;
@@ -50,47 +52,60 @@ impl LedgerReader<'_> {
             end *= 2;
         }
         let entry_count = search_range(end / 2 + 1..end.min(count), is_late)? as usize;
-        let certificate = self.find_earliest_certificate(positions[entry_count - 1].0)?;
+        let last_header =
+            if entry_count == 1 { first_header } else { read_header(entry_count as u64 - 1)? };
+        let certificate =
+            self.find_earliest_certificate(positions[entry_count - 1].0, &last_header)?;
         // An outage has delayed the last entry's commit. The first may have committed before it.
         if entry_count > 1
             && certificate.header.timestamp_ms > first_ms.saturating_add(2 * MAX_GROUP_DURATION_MS)
         {
-            let certificate = self.find_earliest_certificate(positions[0].0)?;
+            let certificate = self.find_earliest_certificate(positions[0].0, &first_header)?;
             let size = self.get_claimed_size(&certificate);
             let entry_count =
                 positions[..entry_count].partition_point(|position| position.0 < size);
-            return Ok(CertifiedGroup { entry_count, size, certificate });
+            return Ok(CertifiedGroup { entry_count, size, certificate, first_header });
         }
-        Ok(CertifiedGroup { entry_count, size: self.get_claimed_size(&certificate), certificate })
+        Ok(CertifiedGroup {
+            entry_count,
+            size: self.get_claimed_size(&certificate),
+            certificate,
+            first_header,
+        })
     }
 
-    /// The committed headers below `header`, descending to the last one without `position`. Empty if they are many.
+    /// The committed headers below `header`, descending to the parent of `first`. Empty if they are many.
     pub fn list_ancestor_headers(
         self,
         header: &Header,
-        Position(position): Position,
+        first: &Header,
     ) -> Result<Vec<Header>, StorageError> {
-        let mut following = self.iter_headers_from(position)?;
-        let first = following.next().expect("an entry has a block")?;
         let distance = header.height.0.saturating_sub(first.height.0);
         if first.epoch != header.epoch || first.height.0 == 1 || distance >= MAX_ANCESTOR_COUNT {
             return Ok(Vec::new());
         }
         let parent = self.get_first_header(first.epoch, first.height.0 - 1..first.height.0);
-        let headers = [parent, Ok(first)].into_iter().chain(following).take(distance as usize + 1);
+        let headers = std::iter::once(parent)
+            .chain(self.iter_headers_at(first.epoch, first.height))
+            .take(distance as usize + 1);
         let mut headers = headers.collect::<Result<Vec<_>, _>>()?;
         headers.reverse();
         Ok(headers)
     }
 
-    fn find_earliest_certificate(self, position: u64) -> Result<Arc<Certificate>, StorageError> {
+    /// `block` has appended `position`.
+    fn find_earliest_certificate(
+        self,
+        position: u64,
+        block: &Header,
+    ) -> Result<Arc<Certificate>, StorageError> {
         let covers_position = |certificate: &Arc<Certificate>| {
             !certificate.header.is_recovery() && self.get_claimed_size(certificate) > position
         };
         // Taken first, so that the search below passes every block before it.
         let newest = self.ledger.get_certificate().expect("an entry is committed");
         let mut previous_prepared = None;
-        for header in self.iter_headers_from(position)? {
+        for header in self.iter_headers_at(block.epoch, block.height) {
             let header = header?;
             if previous_prepared.replace(header.prepared) != Some(header.prepared)
                 && header.prepared.checkpoint.size > position

@@ -139,7 +139,7 @@ impl LedgerReader<'_> {
             let committee = epochs.get_committee(Epoch(*index as u64));
             committee.is_ok_and(|it| it.genesis_block().checkpoint.size <= position)
         };
-        let mut index = (0..last_heights.len()).rfind(has_started).expect("epoch 0 starts at 0");
+        let index = (0..last_heights.len()).rfind(has_started).expect("epoch 0 starts at 0");
         let covers_position = |header: &Header| header.checkpoint.size > position;
         // J4: the search for a later entry must not depend on the history.
         let skipped_height = (self.ledger.history.as_ref())
@@ -148,12 +148,22 @@ impl LedgerReader<'_> {
             .filter(|(epoch, _)| epoch.0 == index as u64)
             .map_or(0, |(_, height)| height.0);
         let heights = skipped_height + 1..last_heights[index] + 1;
-        let mut height = match self.find_block_height(position)? {
+        let height = match self.find_block_height(position)? {
             Some(Height(height)) => height,
             None => self.search_heights(Epoch(index as u64), heights, covers_position)?,
         };
+        Ok(self.iter_headers_at(Epoch(index as u64), Height(height)))
+    }
+
+    /// The header of a committed block, and all later ones.
+    pub(super) fn iter_headers_at(
+        self,
+        epoch: Epoch,
+        Height(mut height): Height,
+    ) -> impl Iterator<Item = Result<Header, StorageError>> {
+        let (last_heights, mut index) = (self.ledger.list_last_heights(), epoch.0 as usize);
         let mut read_count = 0;
-        Ok(std::iter::from_fn(move || {
+        std::iter::from_fn(move || {
             while height > *last_heights.get(index)? {
                 (index, height) = (index + 1, 1);
             }
@@ -162,7 +172,7 @@ impl LedgerReader<'_> {
             let heights = height..(height + read_count).min(last_heights[index] + 1);
             height += 1;
             Some(self.get_first_header(Epoch(index as u64), heights))
-        }))
+        })
     }
 
     /// The first of `heights` for which `is_reached` holds, or their end. For a recent block it reads no
