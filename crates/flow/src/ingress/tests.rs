@@ -322,3 +322,59 @@ fn batch_without_an_end_returns_its_credit_only_while_others_commit() {
         assert_eq!(world.take_refusals().contains(&RefusalReason::Retry), commit_count == 100);
     }
 }
+
+impl World {
+    /// Gives the node a commit latency of 10 ms, and then lets another node win `count` times.
+    fn with_losses(count: usize) -> Self {
+        let mut world = Self::new();
+        world.send_next(1, 10);
+        let batches = world.take_batches();
+        world.now += Duration::from_millis(10);
+        world.commit_batches(batches);
+        world.lose_submissions(count);
+        world
+    }
+
+    /// Returns how many of them this node has batched too.
+    fn lose_submissions(&mut self, count: usize) -> usize {
+        let lose_submission = |_: &usize| {
+            self.now += Duration::from_millis(10);
+            let (submission, batches) = (self.send_next(0, 10), self.take_batches());
+            self.commit_through_other_node(&submission);
+            assert!(matches!(self.outcomes.pop(), Some((_, Outcome::Appended(_)))));
+            batches.iter().for_each(|batch| self.ingress.handle_discard(batch, self.now));
+            !batches.is_empty()
+        };
+        (0..count).filter(lose_submission).count()
+    }
+}
+
+#[test]
+fn the_copies_of_a_secondary_call_get_receipts_without_a_batch_and_return_their_credit() {
+    let mut world = World::with_losses(0);
+    assert_eq!(world.lose_submissions(2000), 2);
+    assert_eq!(world.ingress.get_wake_time(), None);
+}
+
+#[test]
+fn a_held_copy_is_batched_after_its_timeout_and_the_next_needs_twice_the_losses() {
+    let mut world = World::with_losses(2);
+    let submissions = [(); 2].map(|()| world.send_next(0, 10));
+    assert!(world.take_batches().is_empty());
+    assert_eq!(world.ingress.get_wake_time(), Some(world.now + Duration::from_millis(20)));
+    world.now += Duration::from_millis(20);
+    let batches = world.take_batches();
+    assert_eq!(batches[0].submissions(), submissions);
+    world.commit_batches(batches);
+    assert_eq!(world.lose_submissions(10), 4);
+}
+
+#[test]
+fn another_call_releases_the_held_predecessors_of_its_submission() {
+    let mut world = World::with_losses(2);
+    let submissions = [world.send_next(0, 10), world.sign_next(0, 10)];
+    let call_id = world.ingress.open_call(MemberId(0));
+    world.now += Duration::from_millis(10);
+    world.ingress.handle_request(call_id, [Ok(submissions[1].clone())], world.now);
+    assert_eq!(world.take_batches()[0].submissions(), submissions);
+}
