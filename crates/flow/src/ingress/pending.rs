@@ -46,11 +46,11 @@ pub struct PendingSubmissions {
     committed: StreamTable,
     /// No chain is empty.
     chains: HashMap<StreamKey, VecDeque<Pending>>,
-    pub admission_count: u64,
+    admission_count: u64,
     /// For the caller to drain.
     pub resolved: Vec<(Waiter, Outcome)>,
-    /// The appended ones of `resolved`, each with whether this node's batch has appended it. For the caller to drain.
-    pub appended: Vec<(CallId, Admission, bool)>,
+    /// The calls in `resolved` whose submission a batch of this node has appended. For the caller to drain.
+    pub originated: Vec<CallId>,
 }
 
 fn find_index(chain: &VecDeque<Pending>, first_sequence: u64) -> Option<usize> {
@@ -59,8 +59,8 @@ fn find_index(chain: &VecDeque<Pending>, first_sequence: u64) -> Option<usize> {
 
 impl PendingSubmissions {
     pub fn new(committed: StreamTable) -> Self {
-        let (chains, resolved, appended) = Default::default();
-        Self { committed, chains, admission_count: 0, resolved, appended }
+        let (chains, resolved, originated) = Default::default();
+        Self { committed, chains, admission_count: 0, resolved, originated }
     }
 
     /// Returns `None` if the submission is a copy of a pending one.
@@ -141,8 +141,9 @@ impl PendingSubmissions {
             };
             let appended =
                 Outcome::Appended(first_position..first_position + submission.entry_count());
-            let call_ids = own.waiters.iter().map(|waiter| waiter.call_id);
-            self.appended.extend(call_ids.map(|id| (id, own.admission, origin == own_id)));
+            if origin == own_id {
+                self.originated.extend(own.waiters.iter().map(|waiter| waiter.call_id));
+            }
             self.resolved.extend(own.waiters.into_iter().map(|waiter| (waiter, appended.clone())));
             if chain.is_empty() {
                 self.chains.remove(&submission.stream());
