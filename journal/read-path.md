@@ -125,3 +125,8 @@ process knows come last. The p99 is 28 ms. These are one run each.
 At 31 nodes, 100 random reads a second raise the generator's descriptors from 840 to 4,420, before and after. That is no leak: a connection
 belongs to one member's key, and each of about 360 members that read needs `max_faulty` = 10 more nodes to confirm a hidden leaf.
 A loaded machine had reached 7,105, probably through probes. Unanswered ones now close their connections. That case was not measured again.
+
+## Turns
+
+A thread with 12 or more active connections sleeps until 1 ms after the start of its last turn, so that a request wakes no thread. One with fewer never sleeps, because a client
+that awaits each response would get only 1,000 a second. The gain is small, and `append-budget.md` has it.
