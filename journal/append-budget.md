@@ -1,3 +1,96 @@
+# The processor time of an append
+
+## Problem
+
+At 150,000 appends/s, seven nodes and the generator took 24 of 32 virtual cores, five to eight times the roofline. On 4,000 connections p99 was 127 to 411 ms, against a target of 50.
+
+Unless stated, figures are from quiet 32-core AMD machines without IFMA, in runs of 4 s, as p50 / p99 in ms. One table's rows ran alternately on one machine. A change that saves
+time mostly shows as more submissions and blocks, because groups shrink with the latency. So cores alone hide a gain, and differences under 10% in latency are noise.
+
+## Budget and roofline
+
+The roofline is 7 × (0.95 + 4.6 `s`) + 0.55 + 15 `s` µs per entry, for `s` submissions per entry, with IFMA and without system calls. That is 3.3 cores at the peak and 5.3 on 4,000 connections.
+
+A profile on an Intel machine with IFMA, at the peak with 58,000 submissions a second, before this work:
+
+| Kind | Cores | Limit |
+|---|---|---|
+| Kernel: sending, receiving, the disk | 3.7 | Not in the roofline |
+| Kernel: waits, wake-ups and the rest | 3.3 | Not in the roofline |
+| Verification; signing | 3.5; 0.9 | 1.9; 0.6 |
+| Allocation and copies | 2.8 | About 0.3, for one copy per node |
+| SHA-256; TLS | 1.7; 1.1 | 1.1 together |
+| Consensus, index and flow control; other code | 1.5; 3.8 | Cache misses, spread over hundreds of functions |
+
+By thread on 4,000 connections, without IFMA, in µs per submission. The first column already has huge pages and the frames' buffers. The second was taken before the echo round.
+
+| Thread | 80,000 a second | 80,000, later | Its largest parts then |
+|---|---|---|---|
+| `payload`, on six nodes | 84 | 74 | Signatures 45, kernel 9, SHA-256 8, copies and allocation 7 |
+| The SDK's writers | 73 | 73 | Kernel 24, the signature 15, SHA-256 6 |
+| `append` | 33 | 34 | Kernel 10, signatures 7, TLS 4 |
+| `committer`, on seven nodes | 32 | 29 | Kernel 15, which is one `send`. The streams' maps 5 |
+| `consensus`, on seven nodes | 29 | 29 | Kernel 10 |
+
+**Most items are still more than twice their limit.** Outside the arithmetic, no function has over 1% of the whole.
+
+## Each change
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| A frame is assembled in the buffer that its batch keeps. With the writes of `vote-writes.md` and a faster verifier (`signatures.md`) | Peak 13.5 / 20.5 on 18.0 cores. Connections 68 / 189, 78 / 411 | 11.3 / 16.8 on 16.5. 46 / 75, 40 / 86 | Yes. Not measured alone |
+| Huge pages for the heap | Peak 11.3 / 16.8, 15.0 / 25.2. Connections 46 / 75, 40 / 86. 18,000 to 23,000 page faults a second on seven nodes | 10.6 / 15.7, 14.5 / 27.2. 38 / 69, 35 / 72. Under 2,000 | Yes, except in short commands |
+| Also never purging | 38 / 69, 35 / 72 | 37 / 71, 35 / 64 | No |
+| A follower pauses after each read of batches (ae413229) | Peak: 15.7 and 14.4 node cores | 15.5 and 14.2 | No: a block that waited for one thread ended the pauses of all |
+| A follower delays each read by up to 1.5 ms, unless a block waits | Peak 9.9 / 14.7 on 15.0, 10.0 / 15.7 on 15.4 | 10.5 / 15.2 on 13.8, 12.2 / 29.3 on 14.1 | Yes |
+| 3 ms in place of 1.5 | 10.5 / 15.2 on 13.8 | 11.2 / 16.9 on 13.2 | No |
+| A group interval of 2 ms at the peak, where there was none | 10.5 / 15.2 on 13.8, and 6.0 in the generator | 10.4 / 15.0 on 12.9, and 5.3 | Yes |
+| An interval from the first submission in flight (8470033a) | Simulated sites under light load: p50 under 31 | 31.5 | No: the first 100 stay free |
+| One turn interval in the SDK, in place of one that grew with the writers | Connections, 500 µs: 32 / 54 | 150 µs: 33 / 54 | Yes, at 200 µs: one rule less |
+| Constant batch and block intervals of 1 and 2 ms, and no wait for the leader's disk | Peak 10.5 / 15.2, 13.0 / 19.4 | 11.0 / 16.1 | No: no gain, and the rules are for slow networks, where this was not tried |
+| 12 SDK threads in place of 8 | Connections: p99 43 to 50 | 44 to 54, and 0.7 cores more | No |
+| Prefetching the next writer's state | The same | 46.5 | No |
+| One encoding of a certificate per commit, no copy into the request's frame, one check of a role per epoch, no lock for the entry limit | Together 0.2 cores in a profile | Not measured | Yes, except the check per epoch. `nuvale block` changes no epoch, so a blocked key kept appending on its open connections |
+| `TCP_QUICKACK` off, in a model of the traffic | 2.41 segments per submission | 2.37 | No |
+
+Huge pages cost a node 130 to 170 MiB, probably because each of its threads fills whole pages of every size class. Retaining fewer pages and purging in smaller units changed nothing.
+
+## Result
+
+Three alternating runs against release 0.7.0, with the other changes of this release, such as the echo round and the new verifier. Cores are those of nodes and enclaves.
+
+| | 0.7.0 | Four payload threads | Two |
+|---|---|---|---|
+| Peak | 13.6 / 22.3, 12.5 / 20.7, 13.1 / 21.6 | 10.2 / 26.6, 9.9 / 14.4, 10.8 / 15.9 | 10.0 / 14.4, 10.0 / 14.4, 10.5 / 15.1 |
+| Its cores, and MiB | 18.2 to 18.3, 207 to 220 | 15.0 to 15.6, 389 to 398 | 14.2 to 14.8, 374 to 407 |
+| 4,000 connections | 52 / 127, 56 / 135, 52 / 130 | 28 / 58, 30 / 55, 30 / 50 | 27 / 43, 30 / 50, 29 / 49 |
+| Its µs per submission, with the generator | 358 to 375 | 265 to 276 | 256 to 264 |
+
+One payload thread saturates at the peak: p99 was 78 to 230 ms. With two, the only run of `iso20022.toml` held 26 ms for 12 s and then rose to 3 s. The cause was not found, and four had not
+done that in runs of 10 s. The default is therefore three, which was not timed on a quiet machine in this form.
+
+With two threads, `deadline.toml` gave 26 / 78 and `combined.toml` 115 / 1,106, in one run each. In the second, reads and their handshakes took 13 cores, and threads waited for 64.
+Its 45,000 reads a second wake the read pool 45,000 times. That is the next bottleneck.
+
+## On separate machines
+
+Question: is the p99 of 4,000 connections above 50 ms only because the clients share the nodes' processors? Seven nodes and four generators ran on 8-core machines with IFMA and round trips of 2 ms,
+four times alternately for 10 s, before the echo round.
+
+| | p50 | p99 |
+|---|---|---|
+| 0.7.0 | 53.5 (50.1 to 63.8) | 103 (77 to 117) |
+| This work | 44.3 (42.5 to 46.4) | 96 (65 to 130) |
+
+No. Nodes used at most about 4 of their 8 cores, and the hosts withheld up to 2. No append failed.
+
+## Wrong guesses
+
+- **A batch's fixed cost is 5 cores, and reading in turns removes it.** It removed 1.2. I had charged all time above the ideal verification to the wake-up.
+- **Allocations per submission matter.** One that is freed at once reuses a cached block. What the profile charges to the allocator and to copies is probably the first touch of cold memory.
+- **A failing fault test came from the longer groups.** It failed with another seed without them. A writer that had moved from one starved node to a second one stayed there for seconds.
+
+Not tried: signing several writers' submissions in vector lanes, which could save 10 of the SDK's 73 µs and needs constant-time arithmetic of our own, and a TLS record layer without rustls's buffers.
 
 ## Mixed workloads, and memory
 
