@@ -106,6 +106,8 @@ pub struct Tuning {
     /// adds a hop. Turn it on if packets or a busy origin's link limit a smaller cluster: see
     /// `journal/large-clusters.md`.
     pub relay_batches: Option<bool>,
+    /// It is 0 up to 12 nodes, where roles gain only if some machines are much slower. Set it to 4 then: see
+    /// `journal/commit-waits.md`.
     pub ingress_node_count: Option<u8>,
     pub batch_interval_us: Option<u32>,
     pub block_interval_us: Option<u32>,

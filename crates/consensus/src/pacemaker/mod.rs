@@ -4,6 +4,7 @@
 //! one backoff level, which covers what the baseline misses.
 
 mod baseline;
+mod nominations;
 mod placement;
 mod suspensions;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use nuvale_flow::{Backoff, MovingAverage};
 use nuvale_types::{Batch, NodeId, SigningKey, Timeout, VerifyError, View};
 
 use self::baseline::Baseline;
+use self::nominations::Nominations;
 use self::suspensions::Suspensions;
 use self::timeouts::Timeouts;
 use self::watchdog::{LeaderFault, Watchdog};
@@ -75,6 +77,9 @@ pub(crate) struct Pacemaker {
     /// The nodes that evidence excludes from leading.
     excluded_leaders: BTreeSet<NodeId>,
     suspensions: Suspensions,
+    nominations: Nominations,
+    /// The last view that a nomination has ended.
+    nominated_until: View,
     is_shutting_down: bool,
     /// When this node last gave up a view because it was rejoining or behind.
     handed_over_at: Timestamp,
@@ -109,6 +114,8 @@ impl Pacemaker {
             watchdog: Watchdog::new(&config, now),
             excluded_leaders: BTreeSet::new(),
             suspensions: Suspensions::default(),
+            nominations: Nominations::default(),
+            nominated_until: View(0),
             is_shutting_down: false,
             handed_over_at: Timestamp::ZERO,
             remote_handover_count: 0,
@@ -133,7 +140,9 @@ impl Pacemaker {
     }
 
     pub fn enter_view(&mut self, view: View, now: Timestamp) {
-        if !std::mem::take(&mut self.is_view_end_expected) {
+        // Another node's earlier timeout can make this one pass through a view that a nomination skips.
+        let is_expected = std::mem::replace(&mut self.is_view_end_expected, view <= self.nominated_until);
+        if !is_expected {
             if self.get_backoff_level() > 0
                 && self.get_view_timeout(now) >= self.config.settings.max_view_timeout
             {
@@ -189,6 +198,10 @@ impl Pacemaker {
         self.baseline.get_round_delay(now)
     }
 
+    pub fn get_vote_latency(&self, now: Timestamp) -> Duration {
+        self.baseline.get_vote_latency(now)
+    }
+
     /// The lowest round trip to a quorum. Unlike the round delay, it outlasts idle periods.
     pub fn get_quorum_round_trip(&self) -> Duration {
         self.baseline.placement.get_quorum_round_trip()
@@ -219,7 +232,7 @@ impl Pacemaker {
         let vote_delay = round_delay.max(WRITES_PER_VOTE * self.quorum_write_delay);
         let pipeline_duration =
             settings.pipeline_depth as u32 * settings.get_proposal_interval(true);
-        settings.commit_allowance + 2 * round_trip + vote_delay.saturating_sub(pipeline_duration)
+        settings.proposal_allowance + 2 * round_trip + vote_delay.saturating_sub(pipeline_duration)
     }
 
     fn get_base_view_timeout(&self, now: Timestamp) -> Duration {
@@ -374,10 +387,19 @@ impl Pacemaker {
         if self.requested_timeout >= Some(view) {
             return;
         }
-        // A leader's own timeout hands its view over.
-        if self.is_leader_unusable(view, &environment.peers)
-            || self.timeouts.has_timed_out(self.config.committee.get_leader(view), view)
-        {
+        // A leader's own timeout hands its view over, and may nominate a successor.
+        let last_view = self.timeouts.find_highest_view(self.config.committee.get_leader(view));
+        if let Some(last_view) = last_view.filter(|last_view| *last_view >= view) {
+            let node_count = self.config.quorums().node_count as u64;
+            if self.config.settings.ingress_node_count > 0
+                && (1..node_count).contains(&(last_view.0 - view.0))
+                && self.nominations.try_record(false, now)
+            {
+                self.nominated_until = last_view;
+            }
+            return self.end_views(view.max(self.nominated_until), environment);
+        }
+        if self.is_leader_unusable(view, &environment.peers) {
             return self.end_view(environment);
         }
         let mut timeout = self.get_view_timeout(now);
@@ -426,8 +448,31 @@ impl Pacemaker {
 
     /// Asks to leave the view for a reason that longer limits would not remove.
     pub fn end_view(&mut self, environment: &mut Environment) {
+        self.end_views(self.view, environment);
+    }
+
+    /// Like [`Pacemaker::end_view`], for the views up to `last_view`.
+    pub fn end_views(&mut self, last_view: View, environment: &mut Environment) {
         self.is_view_end_expected = true;
-        self.request_timeout(self.view, environment);
+        self.request_timeout(last_view, environment);
+    }
+
+    /// Ends this node's view in favor of the first of `successor_ids` that the followers would not skip.
+    pub fn hand_over(&mut self, successor_ids: &[NodeId], environment: &mut Environment) {
+        let find_view = |node_id: &NodeId| {
+            let mut views = (1..self.config.quorums().node_count as u64).map(|it| View(self.view.0 + it));
+            (views.find(|view| self.config.committee.get_leader(*view) == *node_id))
+                .filter(|view| !self.is_view_skipped(*view, true, environment))
+        };
+        if let Some(view) = successor_ids.iter().find_map(find_view)
+            && self.requested_timeout < Some(self.view)
+            && self.nominations.try_record(true, environment.now())
+        {
+            let successor = self.config.committee.get_leader(view);
+            tracing::info!(%successor, "handing over the view, because most nodes vote sooner");
+            self.nominated_until = View(view.0 - 1);
+            self.end_views(self.nominated_until, environment);
+        }
     }
 
     /// Hands the view over if this node cannot start or continue it, or is too far from the others.
@@ -475,15 +520,7 @@ impl Pacemaker {
         if !self.config.is_voter || self.requested_timeout >= Some(view) {
             return;
         }
-        let is_skipped = |view: &View| {
-            let leader_id = self.config.committee.get_leader(*view);
-            // A timeout for this node's own view hands that view over. If each node had suspended only
-            // itself, views would pass at network speed.
-            let is_unsuitable = leader_id != self.config.node_id
-                && (self.baseline.placement.is_remote(leader_id)
-                    || self.suspensions.is_suspended(leader_id, environment.now()));
-            skips_usable && is_unsuitable || self.is_leader_unusable(*view, &environment.peers)
-        };
+        let is_skipped = |view: &View| self.is_view_skipped(*view, skips_usable, environment);
         let following = std::iter::successors(Some(view.next()), |view| Some(view.next()));
         view = following
             .take(self.config.quorums().node_count)
@@ -494,10 +531,14 @@ impl Pacemaker {
         environment.timers.wake_now();
     }
 
-    /// R3: a committed rejoin record ends the current view, and those up to `last_view`.
-    pub fn handle_rejoin_record(&mut self, last_view: View, environment: &mut Environment) {
-        self.is_view_end_expected = true;
-        self.request_timeout(last_view, environment);
+    fn is_view_skipped(&self, view: View, skips_usable: bool, environment: &Environment) -> bool {
+        let leader_id = self.config.committee.get_leader(view);
+        // A timeout for this node's own view hands that view over. If each node had suspended only
+        // itself, views would pass at network speed.
+        let is_unsuitable = leader_id != self.config.node_id
+            && (self.baseline.placement.is_remote(leader_id)
+                || self.suspensions.is_suspended(leader_id, environment.now()));
+        skips_usable && is_unsuitable || self.is_leader_unusable(view, &environment.peers)
     }
 
     pub fn get_requested_timeout(&self) -> Option<View> {

@@ -114,6 +114,39 @@ impl Follower {
 }
 
 #[test]
+fn followers_accept_a_nominated_successor_at_growing_intervals() {
+    let (mut follower, committee) = (Follower::new(), build_config(NODE_ID).committee);
+    follower.pacemaker.config.settings.ingress_node_count = 1;
+    let mut view = View(1);
+    let mut is_followed = |delay_ms: u32| {
+        let leader_id = committee.get_leader(view);
+        let nomination = View(view.0 + 3);
+        let timeout = Timeout::sign(&committee, leader_id, nomination, &derive_host_key(leader_id));
+        let Follower { pacemaker, environment, .. } = &mut follower;
+        environment.advance_time(delay_ms * MILLISECOND);
+        pacemaker.enter_view(view, environment.now());
+        pacemaker.handle_timeouts(leader_id, &[timeout], environment).unwrap();
+        follower.has_timed_out_after(Duration::ZERO);
+        let requested = follower.pacemaker.get_requested_timeout();
+        assert!([Some(view), Some(nomination)].contains(&requested));
+        view = View(view.0 + 7);
+        requested == Some(nomination)
+    };
+    let actual = [0, 900, 100, 1900, 100, 1_300_000, 1000].map(&mut is_followed);
+    assert_eq!(actual, [true, false, true, false, true, true, true]);
+}
+
+#[test]
+fn a_leader_nominates_the_first_successor_that_its_followers_would_not_skip() {
+    let mut leader = Follower::new();
+    leader.pacemaker.end_view(&mut leader.environment);
+    leader.pacemaker.enter_view(View(7), START_TIME);
+    leader.environment.peers.set_connected(NodeId(2), false);
+    leader.pacemaker.hand_over(&[2, 5, 1].map(NodeId), &mut leader.environment);
+    assert_eq!(leader.pacemaker.get_requested_timeout(), Some(View(7 + 4)));
+}
+
+#[test]
 fn slow_commits_end_the_view_at_any_rate_and_do_not_raise_the_timeout() {
     for (interval_ms, expected_count) in [(10, 36), (5000, 4)] {
         let mut follower = Follower::new();
@@ -208,7 +241,7 @@ fn the_backoff_applies_only_to_a_leader_that_has_sent_a_timeout_or_started_its_v
 fn views_that_rejoin_records_end_raise_no_limit() {
     let mut follower = Follower::new();
     for view in (1..10).map(View) {
-        follower.pacemaker.handle_rejoin_record(view, &mut follower.environment);
+        follower.pacemaker.end_views(view, &mut follower.environment);
         follower.pacemaker.enter_view(view.next(), START_TIME);
     }
     assert_eq!(follower.get_view_timeout_ms(), 100);

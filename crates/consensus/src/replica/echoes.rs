@@ -24,10 +24,7 @@ impl Replica {
     pub(super) fn send_echoes(&mut self, echoes: Vec<Vote>) {
         // The only error is that a new epoch has taken this node's vote away.
         let _ = self.handle_echoes(self.config.node_id, &echoes);
-        echoes
-            .last()
-            .into_iter()
-            .for_each(|echo| self.roles.record_echo(*echo, self.environment.now()));
+        echoes.iter().for_each(|echo| self.roles.record_echo(*echo, self.environment.now()));
         self.repeater.send_echoes(
             echoes,
             self.roles.get_roles(),
@@ -66,8 +63,8 @@ impl Replica {
             self.witness.expedite_peer(self.environment.now(), sender);
         }
         let locks = self.core.insert_echoes(sender, echoes, self.environment.now())?;
+        self.roles.record_received_echoes(sender, echoes, !locks.is_empty(), &mut self.environment);
         self.announce_locks(locks);
-        self.roles.record_received_echoes(sender, echoes, &mut self.environment);
         Ok(())
     }
 

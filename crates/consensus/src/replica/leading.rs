@@ -127,9 +127,8 @@ impl Replica {
             return;
         };
         self.roles.record_proposal(id, &mut self.environment);
-        if self.roles.poll_handover(self.environment.now()) {
-            self.pacemaker.end_view(&mut self.environment);
-        }
+        let successor_ids = self.roles.take_successors(&self.environment);
+        self.pacemaker.hand_over(&successor_ids, &mut self.environment);
         let origins = self.availability.list_origins(&block);
         self.environment.outbox.broadcast(Message::Proposal { block: block.clone(), origins });
         // S1: the leader validates and votes as any other node does.

@@ -112,7 +112,8 @@ impl Replica {
         let batches = commit.blocks.iter().flat_map(|block| &block.full_block.batches);
         let records = batches.flat_map(|batch| &batch.header().control_records);
         if let Some(view) = rejoin.handle_commit(&context, records) {
-            self.pacemaker.handle_rejoin_record(view, &mut self.environment);
+            // R3: a committed rejoin record ends the current view, and those up to `view`.
+            self.pacemaker.end_views(view, &mut self.environment);
         }
     }
 }

@@ -1,30 +1,30 @@
-//! The leader's choice of the ingress nodes, the collector and the relays.
+//! The leader's choice of the ingress nodes, the collector, the relays and its own successor.
 //!
-//! It measures each node by the time from a proposal to that node's vote, which covers the node's
-//! link, processors and disk. A node keeps its role until it fails, because moving writers costs
-//! handshakes. See `journal/large-cluster-roles.md`.
+//! A node keeps its role until it fails, because moving writers costs handshakes. See
+//! `journal/large-cluster-roles.md`.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nuvale_flow::MovingAverage;
 use nuvale_flow::peer::Roles;
-use nuvale_types::{Height, NodeId};
+use nuvale_types::{Height, NodeId, Quorums};
 
-use crate::Timestamp;
+use super::collector_reports::CollectorReports;
+use super::scores::{NodeScores, compute_limit};
 use crate::environment::ConnectedPeers;
 use crate::epoch_config::EpochConfig;
 use crate::ranking::find_ranked;
+use crate::{Timestamp, VoteRouting};
 
 pub(super) const PERIOD: Duration = Duration::from_millis(250);
-/// A vote for an older proposal is not measured.
-const MAX_TRACKED_PROPOSALS: usize = 1024;
-/// A node is slow while its latency exceeds this share of the reference by the margin...
-const MAX_LATENCY_PERCENT: u32 = 115;
-const SLOW_MARGIN: Duration = Duration::from_millis(1);
-/// ...and loses its role after this many such periods in a row.
+/// A node loses its role once its score has been excessive for this many periods in a row...
 const MAX_SLOW_PERIOD_COUNT: u32 = 2;
+/// ...and the leader, whose change delays every append, after this many.
+const MAX_SLOW_LEADER_PERIOD_COUNT: u32 = 3;
+/// For this many periods, a leader is compared with the fastest third of the nodes...
+const NEW_LEADER_PERIOD_COUNT: u32 = 12;
+/// ...and later with this share of the median, so only a machine that becomes slow causes another change.
+const ESTABLISHED_LEADER_PERCENT: u32 = 150;
 /// Writers avoid an ingress node that originates less than one in this many parts of its share...
 const AVOIDED_SHARE_DIVISOR: usize = 8;
 /// ...in a period with at least this many submissions per ingress node...
@@ -36,14 +36,8 @@ const DEMOTION_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, Default)]
 struct NodeRecord {
-    voted_height: Height,
-    /// These three are of the current period.
-    latency_sum: Duration,
-    vote_count: u32,
+    /// In the current period.
     originated_bytes: usize,
-    /// Of the last period.
-    latency: Duration,
-    average_latency: MovingAverage<4>,
     slow_period_count: u32,
     avoided_period_count: u32,
     demoted_until: Timestamp,
@@ -51,50 +45,37 @@ struct NodeRecord {
 
 #[derive(Clone, Debug)]
 pub(super) struct RoleAssigner {
+    leader_id: NodeId,
     ingress_node_count: usize,
-    max_faulty: usize,
-    /// The voters besides the leader.
+    /// False if the echoes go to all nodes.
+    needs_collector: bool,
+    quorums: Quorums,
+    pub scores: NodeScores,
+    pub collector_reports: CollectorReports,
+    /// All voters.
     nodes: BTreeMap<NodeId, NodeRecord>,
-    /// Lowest first, each with the time at which it was sent.
-    proposals: VecDeque<(Height, Timestamp)>,
-    period_end: Timestamp,
+    /// `None` before the first proposal.
+    period_end: Option<Timestamp>,
+    period_count: u32,
     submission_count: usize,
-    /// The nodes that have reported the collector in the current period.
-    reporter_ids: BTreeSet<NodeId>,
-    /// Of the last proposal before the collector got its role. Echoes up to it may be on their way to the leader.
-    collector_start_height: Height,
+    is_leader_slow: bool,
 }
 
 impl RoleAssigner {
-    pub fn new(config: &EpochConfig, now: Timestamp) -> Self {
-        let voters = config.committee.configuration().nodes.iter().map(|node| node.id);
-        let followers = voters.filter(|node_id| *node_id != config.node_id);
+    pub fn new(config: &EpochConfig) -> Self {
+        let voters = config.committee.configuration().nodes.iter();
         Self {
+            leader_id: config.node_id,
             ingress_node_count: config.settings.ingress_node_count,
-            max_faulty: config.quorums().max_faulty,
-            nodes: followers.map(|node_id| (node_id, NodeRecord::default())).collect(),
-            proposals: VecDeque::new(),
-            period_end: now + PERIOD,
+            needs_collector: config.settings.vote_routing != VoteRouting::All,
+            quorums: config.quorums(),
+            scores: NodeScores::new(config),
+            collector_reports: CollectorReports::default(),
+            nodes: voters.map(|node| (node.id, NodeRecord::default())).collect(),
+            period_end: None,
+            period_count: 0,
             submission_count: 0,
-            reporter_ids: BTreeSet::new(),
-            collector_start_height: Height(0),
-        }
-    }
-
-    pub fn record_proposal(&mut self, height: Height, now: Timestamp) {
-        if self.proposals.len() == MAX_TRACKED_PROPOSALS {
-            self.proposals.pop_front();
-        }
-        self.proposals.push_back((height, now));
-    }
-
-    pub fn record_vote(&mut self, voter: NodeId, height: Height, now: Timestamp) {
-        if let Some(node) = self.nodes.get_mut(&voter).filter(|node| height > node.voted_height)
-            && let Ok(index) = self.proposals.binary_search_by_key(&height, |(height, _)| *height)
-        {
-            node.voted_height = height;
-            node.latency_sum += now - self.proposals[index].1;
-            node.vote_count += 1;
+            is_leader_slow: false,
         }
     }
 
@@ -103,86 +84,128 @@ impl RoleAssigner {
         self.nodes.entry(origin).and_modify(|node| node.originated_bytes += bytes);
     }
 
-    /// `reporter` has got no lock for its echo at `height`. Returns whether the collector must be replaced.
-    pub fn report_collector(
-        &mut self,
-        reporter: NodeId,
-        height: Height,
-        roles: &Roles,
-        now: Timestamp,
-    ) -> bool {
-        self.reporter_ids.extend((height > self.collector_start_height).then_some(reporter));
-        let has_failed = self.reporter_ids.len() > self.max_faulty;
-        if let Some(node) = self.nodes.get_mut(&roles.collector_id).filter(|_| has_failed) {
-            node.demoted_until = now + DEMOTION_DURATION;
-        }
-        has_failed
+    pub fn demote_node(&mut self, node_id: NodeId, now: Timestamp) {
+        self.nodes.entry(node_id).and_modify(|node| node.demoted_until = now + DEMOTION_DURATION);
     }
 
-    /// Returns the next roles at the end of a period, and as soon as a node with a role is disconnected.
+    pub fn is_period_over(&self, now: Timestamp) -> bool {
+        self.period_end.is_none_or(|period_end| now >= period_end)
+    }
+
+    /// Call it before the proposal at `height`. Returns the next roles at the end of a period, and as soon as
+    /// a node with a role is disconnected.
     pub fn poll_roles(
         &mut self,
+        height: Height,
         roles: &Roles,
         peers: &ConnectedPeers,
         now: Timestamp,
     ) -> Option<Roles> {
-        let is_lost = |node_id: &NodeId| *node_id != roles.leader_id && !peers.contains(*node_id);
-        let is_period_over = now >= self.period_end;
+        let is_lost = |node_id: &NodeId| *node_id != self.leader_id && !peers.contains(*node_id);
+        let is_period_over = self.is_period_over(now);
         if is_period_over {
-            self.judge_nodes(roles, now);
+            self.end_period(roles, peers, now);
         } else if !roles.ingress_ids.iter().chain([&roles.collector_id]).any(is_lost) {
             return None;
         }
         let next_roles = self.replace_failed_nodes(roles, peers, now);
         if next_roles.collector_id != roles.collector_id {
-            self.collector_start_height = self.proposals.back().map_or(Height(0), |last| last.0);
-            self.reporter_ids.clear();
-        }
-        if is_period_over {
-            self.reporter_ids.clear();
-            (self.period_end, self.submission_count) = (now + PERIOD, 0);
-            for node in self.nodes.values_mut() {
-                (node.latency_sum, node.vote_count, node.originated_bytes) = Default::default();
-            }
+            self.collector_reports = CollectorReports::new(Height(height.0 - 1));
         }
         (is_period_over || next_roles != *roles).then_some(next_roles)
     }
 
-    fn judge_nodes(&mut self, roles: &Roles, now: Timestamp) {
-        for node in self.nodes.values_mut() {
-            let index = self.proposals.partition_point(|(height, _)| *height <= node.voted_height);
-            let oldest_age = self.proposals.get(index).map(|(_, sent_at)| now - *sent_at);
-            node.latency = match node.latency_sum.checked_div(node.vote_count) {
-                Some(mean) => mean,
-                None => oldest_age.unwrap_or(node.latency),
-            };
-            node.average_latency.record_duration(node.latency.min(PERIOD));
-        }
-        let max_latency =
-            self.get_reference_latency(roles) * MAX_LATENCY_PERCENT / 100 + SLOW_MARGIN;
+    fn end_period(&mut self, roles: &Roles, peers: &ConnectedPeers, now: Timestamp) {
+        let leader_id = self.leader_id;
+        self.scores.end_period(|node_id| node_id == leader_id || peers.contains(node_id), now);
+        let median = self.find_median_score(peers);
         let total_bytes: usize = self.nodes.values().map(|node| node.originated_bytes).sum();
         let min_bytes =
             match self.submission_count >= MIN_SUBMISSIONS_PER_NODE * self.ingress_node_count {
                 true => total_bytes / (AVOIDED_SHARE_DIVISOR * self.ingress_node_count).max(1),
                 false => 0,
             };
+        let limit = median.map_or(Duration::MAX, |it| compute_limit(self.get_reference(roles, it)));
+        self.period_count = self.period_count.saturating_add(1);
+        let leader_reference = match self.period_count <= NEW_LEADER_PERIOD_COUNT {
+            true => self.find_ranked_score(0, peers),
+            false => median.map(|median| median * ESTABLISHED_LEADER_PERCENT / 100),
+        };
+        let leader_limit = leader_reference.map_or(Duration::MAX, compute_limit);
         let count_period = |count: u32, applies: bool| if applies { count + 1 } else { 0 };
         for (node_id, node) in &mut self.nodes {
+            let limit = if *node_id == leader_id { leader_limit } else { limit };
+            let score = self.scores.find_score(*node_id);
+            let is_slow = score.map_or(median.is_some(), |it| it.latest.min(it.average) > limit);
             let is_avoided = roles.is_ingress(*node_id) && node.originated_bytes < min_bytes;
-            node.slow_period_count =
-                count_period(node.slow_period_count, node.latency > max_latency);
+            node.slow_period_count = count_period(node.slow_period_count, is_slow);
             node.avoided_period_count = count_period(node.avoided_period_count, is_avoided);
+            node.originated_bytes = 0;
         }
+        self.is_leader_slow = self.nodes[&leader_id].slow_period_count >= MAX_SLOW_LEADER_PERIOD_COUNT;
+        self.collector_reports.end_period();
+        (self.period_end, self.submission_count) = (Some(now + PERIOD), 0);
+    }
+
+    /// The average scores of the connected followers that have one.
+    fn iter_scores(&self, peers: &ConnectedPeers) -> impl Iterator<Item = (Duration, NodeId)> {
+        let connected = self.nodes.keys().filter(|id| **id != self.leader_id && peers.contains(**id));
+        connected.filter_map(|node_id| Some((self.scores.find_score(*node_id)?.average, *node_id)))
+    }
+
+    /// The score after `skipped_count` lower ones, and after at least `f`, which may all be false.
+    fn find_ranked_score(&self, skipped_count: usize, peers: &ConnectedPeers) -> Option<Duration> {
+        let rank = skipped_count.max(self.quorums.max_faulty) + 1;
+        find_ranked(self.iter_scores(peers).map(|(score, _)| score), rank)
+    }
+
+    fn find_median_score(&self, peers: &ConnectedPeers) -> Option<Duration> {
+        self.find_ranked_score(self.iter_scores(peers).count() / 2, peers)
     }
 
     /// The median, or up to twice that if most ingress nodes are slower: the role itself then slows a node.
-    fn get_reference_latency(&self, roles: &Roles) -> Duration {
-        let latencies = self.nodes.values().map(|node| node.latency);
-        let median = find_ranked(latencies, self.nodes.len() / 2 + 1).unwrap_or_default();
-        let ingress_nodes = roles.ingress_ids.iter().filter_map(|node_id| self.nodes.get(node_id));
+    fn get_reference(&self, roles: &Roles, median: Duration) -> Duration {
+        let scores = roles.ingress_ids.iter().filter_map(|id| self.scores.find_score(*id));
         let rank = roles.ingress_ids.len() / 4 + 1;
-        let ingress_latency = find_ranked(ingress_nodes.map(|node| node.latency), rank);
-        ingress_latency.unwrap_or_default().clamp(median, 2 * median)
+        let ingress_score = find_ranked(scores.map(|score| score.average), rank);
+        ingress_score.unwrap_or_default().clamp(median, 2 * median)
+    }
+
+    fn is_working(&self, node_id: NodeId, peers: &ConnectedPeers) -> bool {
+        let is_fast = |node: &NodeRecord| {
+            node.slow_period_count < MAX_SLOW_PERIOD_COUNT
+                && node.avoided_period_count < MAX_AVOIDED_PERIOD_COUNT
+        };
+        node_id != self.leader_id
+            && peers.contains(node_id)
+            && self.nodes.get(&node_id).is_some_and(is_fast)
+    }
+
+    /// The followers that could take a role, best first. Without scores, it is the previous leader's ranking.
+    fn rank_candidates(&self, roles: &Roles, peers: &ConnectedPeers, now: Timestamp) -> Vec<NodeId> {
+        let mut node_ids = roles.relay_ids.clone();
+        if self.find_median_score(peers).is_some() {
+            let is_demoted = |node_id| now < self.nodes[&node_id].demoted_until;
+            let mut scores = Vec::from_iter(self.iter_scores(peers));
+            scores.sort_unstable_by_key(|(score, node_id)| (is_demoted(*node_id), *score, *node_id));
+            node_ids = scores.into_iter().map(|(_, node_id)| node_id).collect();
+        }
+        node_ids.retain(|node_id| self.is_working(*node_id, peers));
+        node_ids
+    }
+
+    /// The nodes to which the leader should hand over, best first. It is empty unless the leader's machine is
+    /// slow, which doubles the latency and can still be within the limits of V1.
+    pub fn take_successors(
+        &mut self,
+        roles: &Roles,
+        peers: &ConnectedPeers,
+        now: Timestamp,
+    ) -> Vec<NodeId> {
+        match std::mem::take(&mut self.is_leader_slow) {
+            true => self.rank_candidates(roles, peers, now),
+            false => Vec::new(),
+        }
     }
 
     /// A successor takes the index of its predecessor, so that the other nodes keep their writers.
@@ -192,45 +215,42 @@ impl RoleAssigner {
         peers: &ConnectedPeers,
         now: Timestamp,
     ) -> Roles {
-        let is_working = |node_id: &NodeId, node: &NodeRecord| {
-            peers.contains(*node_id)
-                && node.slow_period_count < MAX_SLOW_PERIOD_COUNT
-                && node.avoided_period_count < MAX_AVOIDED_PERIOD_COUNT
-        };
-        let mut candidates: Vec<_> = (self.nodes.iter())
-            .filter(|(node_id, node)| !roles.has_role(**node_id) && is_working(node_id, node))
-            .map(|(id, node)| {
-                (Reverse((now < node.demoted_until, node.average_latency.get_duration())), *id)
-            })
-            .collect();
-        candidates.sort_unstable();
-        let mut choose_node = |holder: Option<NodeId>| {
-            let node = holder.and_then(|node_id| self.nodes.get_mut(&node_id));
-            if holder.zip(node.as_deref()).is_some_and(|(id, node)| is_working(&id, node)) {
-                return holder;
+        let ranked = self.rank_candidates(roles, peers, now);
+        let mut candidates = ranked.into_iter().filter(|node_id| !roles.has_role(*node_id));
+        let Self { needs_collector, ingress_node_count, .. } = *self;
+        let mut choose_node = |holder: Option<NodeId>| match holder {
+            Some(node_id) if self.is_working(node_id, peers) => holder,
+            _ => {
+                holder.into_iter().for_each(|node_id| self.demote_node(node_id, now));
+                candidates.next()
             }
-            node.into_iter().for_each(|node| node.demoted_until = now + DEMOTION_DURATION);
-            candidates.pop().map(|(_, node_id)| node_id)
         };
-        let collector_id = choose_node(Some(roles.collector_id)).unwrap_or(roles.leader_id);
-        let holders =
-            (0..self.ingress_node_count).map(|index| roles.ingress_ids.get(index).copied());
+        let collector_id = needs_collector.then(|| choose_node(Some(roles.collector_id)));
+        let collector_id = collector_id.flatten().unwrap_or(roles.leader_id);
+        let holders = (0..ingress_node_count).map(|index| roles.ingress_ids.get(index).copied());
         let ingress_ids = holders.filter_map(choose_node).collect();
-        let next_roles = Roles { collector_id, ingress_ids, relay_ids: Vec::new(), ..*roles };
-        Roles { relay_ids: self.list_relays(&next_roles, peers), ..next_roles }
+        let mut next_roles = Roles { collector_id, ingress_ids, relay_ids: Vec::new(), ..*roles };
+        let relay_ids = self.list_fast_nodes(&roles.relay_ids, peers).unwrap_or_else(|| roles.relay_ids.clone());
+        next_roles.relay_ids = relay_ids.into_iter().filter(|id| !next_roles.has_role(*id)).collect();
+        next_roles
     }
 
-    /// Leaves out the slow nodes, but at most a third of those that vote: the others carry their load.
-    fn list_relays(&self, roles: &Roles, peers: &ConnectedPeers) -> Vec<NodeId> {
-        let connected = self.nodes.iter().filter(|(node_id, _)| peers.contains(**node_id));
-        let mut nodes: Vec<_> =
-            connected.map(|(id, node)| (node.average_latency.get_duration(), *id)).collect();
-        nodes.sort_unstable();
-        let median = nodes.get(nodes.len() / 2).map_or(Duration::ZERO, |(latency, _)| *latency);
-        let max_latency = median * MAX_LATENCY_PERCENT / 100 + SLOW_MARGIN;
-        let fast_count = nodes.partition_point(|(latency, _)| *latency <= max_latency);
-        let voting_count = nodes.partition_point(|(latency, _)| *latency < PERIOD / 2);
-        nodes.truncate(fast_count.max(voting_count - voting_count / 3));
-        nodes.into_iter().map(|(_, node_id)| node_id).filter(|id| !roles.has_role(*id)).collect()
+    /// Leaves out the slow nodes, but at most a third of those that keep up: the others carry their load.
+    /// Nodes with similar scores keep the order of `previous_ids`, so that origins keep their relays.
+    fn list_fast_nodes(&self, previous_ids: &[NodeId], peers: &ConnectedPeers) -> Option<Vec<NodeId>> {
+        let limit = compute_limit(self.find_median_score(peers)?);
+        let mut scores = Vec::from_iter(self.iter_scores(peers));
+        scores.sort_unstable();
+        let fast_count = scores.partition_point(|(score, _)| *score <= limit);
+        let usable_count = scores.partition_point(|(score, _)| *score <= 2 * limit);
+        scores.truncate(fast_count.max(usable_count.min(scores.len() - scores.len() / 3)));
+        scores.sort_by_key(|(_, id)| previous_ids.iter().position(|it| it == id).unwrap_or(usize::MAX));
+        for index in 0..scores.len() {
+            let limit = compute_limit(scores[index].0);
+            if let Some(slower_index) = scores[..index].iter().position(|it| it.0 > limit) {
+                scores[slower_index..=index].rotate_right(1);
+            }
+        }
+        Some(scores.into_iter().map(|(_, node_id)| node_id).collect())
     }
 }

@@ -12,29 +12,31 @@ use crate::{Timestamp, Vote};
 pub(super) struct LockWatch {
     pub last_echo: Option<Vote>,
     /// The echoes that the collector owes a lock for, lowest first, each with the time of its sending.
-    unlocked: VecDeque<(Height, Timestamp)>,
+    unlocked: VecDeque<(Vote, Timestamp)>,
 }
 
 impl LockWatch {
     pub fn record_echo(&mut self, echo: Vote, now: Timestamp) {
         self.last_echo = Some(echo);
-        self.unlocked.push_back((echo.block.height, now));
+        self.unlocked.push_back((echo, now));
     }
 
     pub fn clear_echoes(&mut self) {
         self.unlocked.clear();
     }
 
-    /// Returns the last echo, once, if an echo above `locked_height` has waited for `timeout`.
+    /// Returns the lowest echo above `locked_height`, once, if it has waited for `timeout`. The other nodes
+    /// report the same block, so the leader can complete its lock.
     pub fn poll_overdue_echo(
         &mut self,
         locked_height: Height,
         timeout: Duration,
         timers: &mut Timers,
     ) -> Option<Vote> {
-        while self.unlocked.pop_front_if(|(height, _)| *height <= locked_height).is_some() {}
-        timers.is_due(Timer::Lock, self.unlocked.front()?.1 + timeout).then_some(())?;
+        while self.unlocked.pop_front_if(|(echo, _)| echo.block.height <= locked_height).is_some() {}
+        let (echo, sent_at) = *self.unlocked.front()?;
+        timers.is_due(Timer::Lock, sent_at + timeout).then_some(())?;
         self.clear_echoes();
-        self.last_echo
+        Some(echo)
     }
 }

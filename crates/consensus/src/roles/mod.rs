@@ -1,11 +1,13 @@
-//! Tracks the roles of a cluster whose votes do not go to all nodes. The leader assigns them.
+//! Tracks the roles of the nodes. The leader assigns them.
 
 mod assigner;
-mod handover;
+mod collector_reports;
 mod lock_watch;
+mod scores;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,12 +16,11 @@ use nuvale_flow::peer::Roles;
 use nuvale_types::{BlockId, Height, NodeId, VerifyError, View};
 
 use self::assigner::RoleAssigner;
-use self::handover::Handover;
 use self::lock_watch::LockWatch;
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
 use crate::output::Outbox;
-use crate::{Message, Output, Timestamp, Vote, VoteRouting};
+use crate::{Message, Output, Timestamp, Vote};
 
 #[derive(Clone, Debug)]
 pub(crate) struct RoleTracker {
@@ -29,7 +30,9 @@ pub(crate) struct RoleTracker {
     /// Set from this node's first proposal in `view`.
     assigner: Option<RoleAssigner>,
     lock_watch: LockWatch,
-    handover: Handover,
+    /// From a block's being ready to this node's vote, since its last report.
+    latency_sum: Duration,
+    vote_count: u32,
 }
 
 impl RoleTracker {
@@ -42,7 +45,8 @@ impl RoleTracker {
             roles,
             assigner: None,
             lock_watch: LockWatch::default(),
-            handover: Handover::default(),
+            latency_sum: Duration::ZERO,
+            vote_count: 0,
         }
     }
 
@@ -57,12 +61,14 @@ impl RoleTracker {
         }
     }
 
-    /// The ingress nodes keep their writers through a leader change.
+    /// The other nodes keep their roles through a leader change.
     pub fn enter_view(&mut self, view: View, outbox: &mut Outbox) {
         (self.view, self.assigner, self.lock_watch) = (view, None, LockWatch::default());
-        self.handover.enter_view();
-        let leader_id = self.config.committee.get_leader(view);
-        let roles = Roles { leader_id, collector_id: leader_id, ..Roles::clone(&self.roles) };
+        let mut roles = Roles::clone(&self.roles);
+        roles.leader_id = self.config.committee.get_leader(view);
+        if roles.collector_id == self.roles.leader_id {
+            roles.collector_id = roles.leader_id;
+        }
         self.set_roles(roles, outbox);
     }
 
@@ -74,23 +80,15 @@ impl RoleTracker {
         roles: Roles,
         outbox: &mut Outbox,
     ) -> Result<Option<Vote>, VerifyError> {
-        let EpochConfig { committee, settings, .. } = &self.config;
-        let Roles { leader_id, collector_id, ingress_ids, relay_ids } = &roles;
-        let max_count = settings.ingress_node_count;
-        VerifyError::check_limit("the ingress node count", ingress_ids.len(), max_count)?;
-        let max_count = committee.quorums().node_count;
-        VerifyError::check_limit("the relay count", relay_ids.len(), max_count)?;
-        for node_id in ingress_ids.iter().chain([collector_id]) {
-            committee.get_voter(*node_id)?;
-        }
-        if view != self.view || [sender, *leader_id] != [self.roles.leader_id; 2] {
+        self.validate_roles(&roles)?;
+        if view != self.view || [sender, roles.leader_id] != [self.roles.leader_id; 2] {
             return Ok(None);
         }
-        if let Some(latency) = self.handover.end_period() {
+        if let Some(latency) = self.take_own_latency() {
             let latency_us = latency.as_micros().try_into().unwrap_or(u32::MAX);
             outbox.send(sender, Message::VoteLatency { latency_us });
         }
-        let is_new_collector = *collector_id != self.roles.collector_id;
+        let is_new_collector = roles.collector_id != self.roles.collector_id;
         if is_new_collector {
             self.lock_watch.clear_echoes();
         }
@@ -98,21 +96,45 @@ impl RoleTracker {
         Ok(self.lock_watch.last_echo.filter(|_| is_new_collector))
     }
 
-    pub fn record_own_vote(&mut self, ready_at: Timestamp, now: Timestamp) {
-        if self.config.settings.vote_routing != VoteRouting::All {
-            self.handover.record_own_latency(now - ready_at);
+    /// A node that is listed twice would get every vote twice, and its role would outlast this leader.
+    fn validate_roles(&self, roles: &Roles) -> Result<(), VerifyError> {
+        let EpochConfig { committee, settings, .. } = &self.config;
+        let Roles { leader_id, collector_id, ingress_ids, relay_ids } = roles;
+        let max_count = settings.ingress_node_count;
+        VerifyError::check_limit("the ingress node count", ingress_ids.len(), max_count)?;
+        let mut listed_ids = BTreeSet::from([*leader_id, *collector_id]);
+        committee.get_voter(*collector_id)?;
+        for node_id in ingress_ids.iter().chain(relay_ids) {
+            committee.get_voter(*node_id)?;
+            if !listed_ids.insert(*node_id) {
+                return Err(VerifyError::Malformed(format!("the roles list node {node_id} twice")));
+            }
         }
+        Ok(())
+    }
+
+    pub fn record_own_vote(&mut self, ready_at: Timestamp, now: Timestamp) {
+        if self.config.settings.ingress_node_count > 0 {
+            self.latency_sum += now - ready_at;
+            self.vote_count += 1;
+        }
+    }
+
+    /// The mean since the last call, if this node has voted.
+    fn take_own_latency(&mut self) -> Option<Duration> {
+        std::mem::take(&mut self.latency_sum).checked_div(std::mem::take(&mut self.vote_count))
     }
 
     pub fn record_reported_latency(&mut self, sender: NodeId, latency_us: u32) {
-        if self.assigner.is_some() && self.config.committee.get_voter(sender).is_ok() {
-            self.handover.record_report(sender, Duration::from_micros(latency_us.into()));
+        if let Some(assigner) = &mut self.assigner {
+            assigner.scores.record_report(sender, Duration::from_micros(latency_us.into()));
         }
     }
 
-    /// Whether this node leads, and should end its view because most nodes are faster.
-    pub fn poll_handover(&mut self, now: Timestamp) -> bool {
-        self.handover.poll_decision(now)
+    /// The nodes that should lead instead of this one, best first.
+    pub fn take_successors(&mut self, environment: &Environment) -> Vec<NodeId> {
+        let Some(assigner) = &mut self.assigner else { return Vec::new() };
+        assigner.take_successors(&self.roles, &environment.peers, environment.now())
     }
 
     pub fn record_echo(&mut self, echo: Vote, now: Timestamp) {
@@ -121,7 +143,7 @@ impl RoleTracker {
         }
     }
 
-    /// Sends the last echo to the leader if the collector's lock is overdue. No delay that the collector
+    /// Sends an echo to the leader if the collector's lock for it is overdue. No delay that the collector
     /// controls enters the timeout.
     pub fn check_collector(
         &mut self,
@@ -129,25 +151,36 @@ impl RoleTracker {
         quorum_round_trip: Duration,
         environment: &mut Environment,
     ) {
-        let timeout = 2 * (self.config.settings.fetch_delay + quorum_round_trip);
+        let delivery_time = self.config.settings.fetch_delay + quorum_round_trip;
+        if let Some(assigner) = &mut self.assigner {
+            let reports = &mut assigner.collector_reports;
+            reports.record_locked_height(locked_height, delivery_time, environment.now());
+        }
+        let timeout = 2 * delivery_time;
         let timers = &mut environment.timers;
         if let Some(echo) = self.lock_watch.poll_overdue_echo(locked_height, timeout, timers) {
             environment.outbox.send(self.roles.leader_id, Message::Echoes(vec![echo]));
         }
     }
 
-    /// An echo that reaches the leader reports the collector. The leader takes its role after `f + 1` reports.
+    /// An echo that reaches the leader reports the collector. The leader takes the role of a failed one.
     pub fn record_received_echoes(
         &mut self,
         sender: NodeId,
         echoes: &[Vote],
+        has_completed_lock: bool,
         environment: &mut Environment,
     ) {
         if let Some(assigner) = &mut self.assigner
             && self.roles.collector_id != self.roles.leader_id
             && let Some(echo) = echoes.last().filter(|echo| echo.block.view == self.view)
-            && assigner.report_collector(sender, echo.block.height, &self.roles, environment.now())
+            && assigner.collector_reports.record_report(
+                (sender, echo.block.height),
+                has_completed_lock,
+                self.config.quorums().max_faulty,
+            )
         {
+            assigner.demote_node(self.roles.collector_id, environment.now());
             let roles = Roles { collector_id: self.roles.leader_id, ..Roles::clone(&self.roles) };
             self.announce_roles(roles, &mut environment.outbox);
         }
@@ -165,22 +198,26 @@ impl RoleTracker {
     /// Call it before this node sends its proposal `block`. It sends the roles once per period, changed
     /// or not, because a node may have missed them.
     pub fn record_proposal(&mut self, block: BlockId, environment: &mut Environment) {
-        if self.config.settings.vote_routing == VoteRouting::All {
+        if self.config.settings.ingress_node_count == 0 {
             return;
         }
         let now = environment.now();
-        let assigner = self.assigner.get_or_insert_with(|| RoleAssigner::new(&self.config, now));
-        let roles = assigner.poll_roles(&self.roles, &environment.peers, now);
-        assigner.record_proposal(block.height, now);
-        if let Some(roles) = roles {
-            self.handover.judge_leader(self.config.quorums());
+        let mut assigner = self.assigner.take().unwrap_or_else(|| RoleAssigner::new(&self.config));
+        if assigner.is_period_over(now)
+            && let Some(latency) = self.take_own_latency()
+        {
+            assigner.scores.record_report(self.config.node_id, latency);
+        }
+        if let Some(roles) = assigner.poll_roles(block.height, &self.roles, &environment.peers, now) {
             self.announce_roles(roles, &mut environment.outbox);
         }
+        assigner.scores.record_proposal(block.height, now);
+        self.assigner = Some(assigner);
     }
 
     pub fn record_vote(&mut self, voter: NodeId, block: BlockId, now: Timestamp) {
         if let Some(assigner) = self.assigner.as_mut().filter(|_| block.view == self.view) {
-            assigner.record_vote(voter, block.height, now);
+            assigner.scores.record_vote(voter, block.height, now);
         }
     }
 

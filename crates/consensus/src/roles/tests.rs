@@ -29,6 +29,7 @@ impl TestNode {
     fn start_leader() -> Self {
         let mut leader = Self::new(LEADER_ID);
         leader.run_for(2 * PERIOD, get_usual_latency_us);
+        leader.environment.take_outputs();
         leader
     }
 
@@ -38,17 +39,39 @@ impl TestNode {
         Vote { block, signature, proposal_signature: signature }
     }
 
-    /// Proposes at intervals. Each node votes after its latency, if it has one.
+    /// Proposes at intervals. Each node votes after its latency, if it has one, and reports that.
     fn run_for(&mut self, duration: Duration, get_latency_us: impl Fn(u16) -> Option<u64>) {
+        self.run_with_round_trips(duration, &get_latency_us, &get_latency_us);
+    }
+
+    fn run_with_round_trips(
+        &mut self,
+        duration: Duration,
+        get_latency_us: impl Fn(u16) -> Option<u64>,
+        get_round_trip_us: impl Fn(u16) -> Option<u64>,
+    ) {
         for _ in 0..duration.div_duration_f64(BLOCK_INTERVAL) as u32 {
             self.height = self.height.next();
             let block = self.get_vote().block;
             self.tracker.record_proposal(block, &mut self.environment);
-            for (id, latency_us) in (0..31).filter_map(|id| Some((id, get_latency_us(id)?))) {
-                let arrived_at = self.environment.now() + Duration::from_micros(latency_us);
+            for id in 0..31 {
+                let Some((latency_us, round_trip_us)) = get_latency_us(id).zip(get_round_trip_us(id))
+                else {
+                    continue;
+                };
+                let arrived_at = self.environment.now() + Duration::from_micros(round_trip_us);
                 self.tracker.record_vote(NodeId(id), block, arrived_at);
+                self.tracker.record_reported_latency(NodeId(id), latency_us as u32);
             }
             self.environment.advance_time(BLOCK_INTERVAL);
+        }
+    }
+
+    /// `senders` report their echo of the last proposal.
+    fn report_collector(&mut self, senders: impl Iterator<Item = u16>, has_completed_lock: bool) {
+        let (echoes, environment) = ([self.get_vote()], &mut self.environment);
+        for sender in senders.map(NodeId) {
+            self.tracker.record_received_echoes(sender, &echoes, has_completed_lock, environment);
         }
     }
 
@@ -72,7 +95,7 @@ fn the_fastest_followers_get_the_roles_and_keep_them_while_others_are_a_little_f
     leader.run_for(8 * PERIOD, |id| Some(4000 + 30 * u64::from(id)));
     assert_eq!(leader.tracker.roles.collector_id, NodeId(30));
     assert_eq!(leader.list_ingress_ids(), [29, 28, 27, 26, 25, 24]);
-    let relay_ids = [0].into_iter().chain(2..24).map(NodeId);
+    let relay_ids = (2..24).rev().chain([0]).map(NodeId);
     assert_eq!(leader.tracker.roles.relay_ids, Vec::from_iter(relay_ids));
 }
 
@@ -120,34 +143,93 @@ fn a_fast_ingress_node_that_writers_avoid_loses_its_role_within_a_second() {
 }
 
 #[test]
-fn the_leader_replaces_the_collector_after_more_than_f_reports() {
+fn reported_latencies_rank_the_nodes_that_wait_for_one_lock_and_a_slow_link_counts_too() {
+    let mut leader = TestNode::new(LEADER_ID);
+    let get_round_trip_us = |id| Some(if id == 29 { 150_000 } else { 100_000 + 100 * u64::from(id) });
+    leader.run_with_round_trips(2 * PERIOD, get_usual_latency_us, get_round_trip_us);
+    assert_eq!(leader.list_ingress_ids(), [28, 27, 26, 25, 24, 23]);
+}
+
+#[test]
+fn the_collector_keeps_its_role_while_the_echoes_are_late() {
     let mut leader = TestNode::start_leader();
-    let echoes = [leader.get_vote()];
-    for sender in (2..12).chain(2..13) {
-        assert_eq!(leader.tracker.roles.collector_id, NodeId(30));
-        leader.tracker.record_received_echoes(NodeId(sender), &echoes, &mut leader.environment);
+    leader.report_collector(2..15, false);
+    // The lock and the other reports cross.
+    leader.tracker.check_collector(leader.height, Duration::ZERO, &mut leader.environment);
+    leader.report_collector(15..30, false);
+    assert_eq!(leader.tracker.roles.collector_id, NodeId(30));
+}
+
+#[test]
+fn the_leader_replaces_a_collector_that_withholds_its_lock_from_more_than_f_nodes() {
+    let mut leader = TestNode::start_leader();
+    for _ in 0..2 {
+        leader.tracker.check_collector(leader.height, Duration::ZERO, &mut leader.environment);
+        leader.environment.advance_time(BLOCK_INTERVAL);
     }
+    leader.report_collector((2..12).chain(2..12), false);
+    assert_eq!(leader.tracker.roles.collector_id, NodeId(30));
+    leader.report_collector(12..13, false);
     assert_eq!(leader.tracker.roles.collector_id, LEADER_ID);
     leader.run_for(PERIOD, get_usual_latency_us);
     assert_eq!(leader.tracker.roles.collector_id, NodeId(23));
 }
 
 #[test]
-fn a_leader_that_is_slower_than_a_majority_hands_over_once() {
-    for (fast_count, expected_count) in [(10, 0), (15, 0), (16, 1)] {
-        let (mut leader, mut handover_count) = (TestNode::start_leader(), 0);
-        for _ in 0..20 {
-            for (index, id) in [0].into_iter().chain(2..31).enumerate() {
-                let latency_us = if index < fast_count { 2000 } else { 9000 };
-                leader.tracker.record_reported_latency(NodeId(id), latency_us);
-            }
-            let now = leader.environment.now();
-            leader.tracker.record_own_vote(now - Duration::from_millis(10), now);
-            leader.run_for(PERIOD, get_usual_latency_us);
-            handover_count += u32::from(leader.tracker.poll_handover(now));
-        }
-        assert_eq!(handover_count, expected_count, "fast_count is {fast_count}");
+fn the_leader_replaces_the_collector_if_it_completes_a_lock_first() {
+    let mut leader = TestNode::start_leader();
+    leader.report_collector(2..3, true);
+    assert_eq!(leader.tracker.roles.collector_id, LEADER_ID);
+}
+
+#[test]
+fn a_new_leader_yields_to_more_than_f_faster_nodes_and_an_established_one_to_a_majority() {
+    for (age, fast_count, is_expected) in [(0, 10, false), (0, 11, true), (12, 15, false), (12, 16, true)] {
+        let mut leader = TestNode::new(LEADER_ID);
+        leader.run_for(age * PERIOD, |id| Some(5000 - u64::from(id)));
+        leader.run_for(8 * PERIOD, |id| match NodeId(id) {
+            LEADER_ID => Some(10_000),
+            _ => Some(if id > 30 - fast_count { 2000 } else { 9000 } - u64::from(id)),
+        });
+        let successor_ids = leader.tracker.take_successors(&leader.environment);
+        let expected = is_expected.then_some(&NodeId(30));
+        assert_eq!(successor_ids.first(), expected, "age is {age}, fast_count is {fast_count}");
     }
+}
+
+#[test]
+fn one_stall_ends_no_role_and_no_view() {
+    let mut leader = TestNode::start_leader();
+    let is_stalled = |id| [LEADER_ID.0, 27].contains(&id);
+    leader.run_for(PERIOD, |id| if is_stalled(id) { Some(200_000) } else { get_usual_latency_us(id) });
+    for _ in 0..8 {
+        leader.run_for(PERIOD, get_usual_latency_us);
+        assert_eq!(leader.tracker.take_successors(&leader.environment), []);
+    }
+    assert_eq!(leader.list_ingress_ids(), [29, 28, 27, 26, 25, 24]);
+}
+
+#[test]
+fn a_new_leader_passes_its_role_to_the_fastest_relay_with_its_first_proposal() {
+    let roles = Roles::clone(&TestNode::start_leader().tracker.roles);
+    let mut successor = TestNode::new(NodeId(27));
+    successor.handle_assignment(LEADER_ID, VIEW, roles);
+    successor.tracker.enter_view(View(27), &mut successor.environment.outbox);
+    successor.run_for(BLOCK_INTERVAL, |_| None);
+    assert_eq!(successor.tracker.roles.collector_id, NodeId(30));
+    assert_eq!(successor.list_ingress_ids(), [29, 28, 23, 26, 25, 24]);
+}
+
+#[test]
+fn roles_that_list_a_node_twice_are_refused() {
+    let mut follower = TestNode::new(NodeId(0));
+    let roles = Roles { collector_id: NodeId(5), ..Roles::from_leader(LEADER_ID) };
+    for [first, second, relay] in [[7, 7, 8], [7, 1, 8], [7, 5, 8], [7, 8, 8]].map(|it| it.map(NodeId)) {
+        let roles = Roles { ingress_ids: vec![first, second], relay_ids: vec![relay], ..roles };
+        let outbox = &mut follower.environment.outbox;
+        assert!(follower.tracker.handle_assignment(LEADER_ID, VIEW, roles, outbox).is_err());
+    }
+    assert_eq!(*follower.tracker.roles, Roles::from_leader(LEADER_ID));
 }
 
 #[test]
@@ -169,7 +251,7 @@ fn a_follower_reports_an_overdue_lock_once_and_repeats_its_echo_to_the_next_coll
 }
 
 #[test]
-fn only_the_current_leader_assigns_roles_and_ingress_nodes_outlast_it() {
+fn only_the_current_leader_assigns_roles_and_they_outlast_it() {
     let mut follower = TestNode::new(NodeId(0));
     let roles = Roles { ingress_ids: vec![NodeId(9)], ..Roles::from_leader(LEADER_ID) };
     follower.handle_assignment(NodeId(2), VIEW, roles.clone());
@@ -184,6 +266,6 @@ fn only_the_current_leader_assigns_roles_and_ingress_nodes_outlast_it() {
     follower.tracker.enter_view(View(2), &mut follower.environment.outbox);
     assert_eq!(
         *follower.tracker.roles,
-        Roles { leader_id: NodeId(2), collector_id: NodeId(2), ..roles }
+        Roles { leader_id: NodeId(2), collector_id: NodeId(5), ..roles }
     );
 }
