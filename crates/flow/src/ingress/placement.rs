@@ -24,6 +24,8 @@ const FOLLOWER_WEIGHT: usize = 2;
 /// A writer that stays for this many periods may find its ingress node far or faulty, and gets the next.
 const PERIODS_PER_SUGGESTION: usize = 3;
 const BATCH_INTERVAL_PER_ORIGIN: Duration = Duration::from_micros(200);
+/// It lengthens the interval only while the quorum waits for slow machines, whose limit is packets.
+const BATCHES_PER_LATENCY: u32 = 8;
 
 #[derive(Clone, Copy, Default)]
 struct NodeLoad {
@@ -66,9 +68,10 @@ impl Placement {
 
     /// The least time between two batches of `own_id`, besides that of the settings. Every batch costs
     /// each node a packet, so the nodes without the role share a constant rate of batches.
-    pub fn get_batch_interval(&self, own_id: NodeId) -> Duration {
+    pub fn get_batch_interval(&self, own_id: NodeId, commit_latency: Duration) -> Duration {
         let other_count = self.origin_count.saturating_sub(self.ingress_ids.len());
-        BATCH_INTERVAL_PER_ORIGIN * other_count as u32 * u32::from(self.is_redirecting(own_id))
+        let scaled = commit_latency / BATCHES_PER_LATENCY * u32::from(!self.ingress_ids.is_empty());
+        scaled.max(BATCH_INTERVAL_PER_ORIGIN * other_count as u32 * u32::from(self.is_redirecting(own_id)))
     }
 
     /// The node for a writer that has stayed at `own_id` for `period_count` periods. An ingress node
