@@ -21,6 +21,7 @@ Each design record has the problem, every option that was tried with its numbers
 - [Catching up](catch-up.md)
 - [Large clusters](large-clusters.md)
 - [Roles in large clusters](large-cluster-roles.md)
+- [Tails of large clusters](large-cluster-tails.md)
 
 ## Speed of appends
 

@@ -52,7 +52,7 @@ pub enum Message {
         view: View,
         roles: Roles,
     },
-    /// Answers [`Message::Roles`] with [`Acknowledgement::vote_latency_us`].
+    /// Answers [`Message::Roles`] with the sender's mean time from a block's being ready to its vote.
     VoteLatency {
         latency_us: u32,
     },
@@ -78,6 +78,8 @@ pub enum Message {
     /// The requested block, then its ancestors.
     Blocks(Vec<Arc<Block>>),
     FetchBatches(Vec<Digest>),
+    /// For the origin's transport: the sender has had to fetch this batch, and no relay has delivered it since.
+    LostBatch(Digest),
     /// The leader asks which of these batches the recipient holds.
     QueryBatches(Vec<Digest>),
     /// Answers a query, or confirms the last batch of an offer (V1).

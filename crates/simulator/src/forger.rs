@@ -185,6 +185,7 @@ impl Forgery<'_> {
             | Message::FetchCertificate
             | Message::FetchCommitLatency
             | Message::CommitLatency { .. }
+            | Message::LostBatch(_)
             | Message::PauseLiveTraffic(_) => {}
         }
     }

@@ -7,7 +7,7 @@ use nuvale_types::limits::MAX_BLOCK_BATCHES;
 use nuvale_types::{Digest, NodeId};
 
 use super::Pool;
-use super::duplicates::DuplicateDebt;
+use super::duplicates::DuplicateTracker;
 use super::inbound_link::InboundLink;
 use crate::environment::Environment;
 use crate::timers::Timer;
@@ -22,7 +22,7 @@ const MAX_QUEUED_OFFERS: usize = MAX_BLOCK_BATCHES;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct BatchRequests {
     pub link: InboundLink,
-    pub duplicates: DuplicateDebt,
+    pub duplicates: DuplicateTracker,
     /// The requested batches. A request has failed once a probe of this time is echoed on an idle link.
     echo_times: BTreeMap<Digest, Timestamp>,
     echo_requested_at: Timestamp,

@@ -89,9 +89,8 @@ impl Fetcher {
         self.attempts.retain(|item, _| missing.contains_key(item));
         let is_congested = config.settings.vote_routing != VoteRouting::All
             && demand.has_view_started
-            && requests.duplicates.is_exceeded();
-        let delay = get_fetch_delay(demand, &config.settings)
-            .max(config.settings.retry_interval * u32::from(is_congested));
+            && requests.duplicates.is_debt_exceeded();
+        let delay = get_fetch_delay(demand, is_congested, &config.settings);
         let first_retry = delay.max(config.settings.retry_interval / 2);
         let backoff = Backoff::new(first_retry, MAX_BACKOFF_FACTOR * first_retry);
         for (item, holder) in missing {
@@ -199,13 +198,17 @@ impl Fetcher {
 
 /// What a proposal names is usually in flight, and fetching it adds to any congestion that delays it.
 /// What a leader change needs is not in flight.
-pub(super) fn get_fetch_delay(demand: &Demand, settings: &Settings) -> Duration {
-    // In a large cluster the request goes to the origin, and bypasses a slow relay.
-    let round_count =
-        if settings.vote_routing == VoteRouting::All { OVERTAKING_ROUND_COUNT } else { 0 };
+fn get_fetch_delay(demand: &Demand, is_congested: bool, settings: &Settings) -> Duration {
+    // In a large cluster the request goes to the origin, and bypasses a slow relay. So it waits only
+    // for this node's own queues, which are as long as its machine is slow.
+    let overtaking_time = match settings.vote_routing {
+        VoteRouting::All => OVERTAKING_ROUND_COUNT * demand.round_delay,
+        VoteRouting::Leader => OVERTAKING_ROUND_COUNT * demand.vote_latency,
+    };
     let adapted = (demand.commit_latency / 2)
-        .max(round_count * demand.round_delay)
-        .min(2 * settings.min_view_timeout);
+        .max(overtaking_time)
+        .min(2 * settings.min_view_timeout)
+        .max(settings.retry_interval * u32::from(is_congested));
     if demand.has_view_started { settings.fetch_delay.max(adapted) } else { Duration::ZERO }
 }
 

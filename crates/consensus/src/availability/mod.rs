@@ -53,6 +53,8 @@ pub(crate) struct Demand {
     pub last_vote: Option<BlockId>,
     pub commit_latency: Duration,
     pub round_delay: Duration,
+    /// This node's own part of `round_delay`.
+    pub vote_latency: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -127,7 +129,7 @@ impl Availability {
             self.sampler.record_own_batch(&self.config, environment.now());
         }
         let is_duplicate = self.pool.find_batch(&batch.digest()).is_some();
-        self.batch_requests.duplicates.record_batch(batch, is_duplicate);
+        self.batch_requests.duplicates.record_batch(batch, is_duplicate, environment.now());
         self.insert_batch(sender, batch.clone(), environment);
         // An honest node has offered it, so its sender is not flooding the link, although no block names it yet.
         let (digest, max_faulty) = (batch.digest(), self.config.quorums().max_faulty);
@@ -212,7 +214,9 @@ impl Availability {
         digests.truncate(MAX_LISTED_DIGESTS);
         let held = digests.iter().filter_map(|digest| self.pool.find_uncommitted(digest));
         let held = held.map(|pooled| pooled.batch.clone()).collect();
-        digests.retain(|digest| self.pool.find_batch(digest).is_none());
+        // A node that lags offers batches that have long been committed, and could not serve them to all.
+        // It repeats the offer of one that it still needs.
+        digests.retain(|it| self.pool.find_batch(it).is_none() && !self.pool.take_expired(it));
         digests.into_iter().for_each(|digest| self.batch_requests.queue_offer(peer, digest));
         held
     }
@@ -294,7 +298,7 @@ impl Availability {
         let with_entries =
             oldest.iter().filter(|(pooled, _)| !pooled.batch.submissions().is_empty());
         self.oldest_batch_at = with_entries.map(|(pooled, _)| pooled.arrived_at).min();
-        self.stale_batches.offer_batches(&oldest, timeout, &self.config, environment);
+        self.stale_batches.offer_batches(&oldest, timeout, chain, &self.config, environment);
         if !oldest.is_empty() {
             self.stale_batches.offer_backlogs(&self.pool, timeout, &self.config, environment);
         }
@@ -385,5 +389,13 @@ impl Availability {
         batch_requests.expire_requests(pool, environment);
         fetcher.request_missing_data(demand, config, chain, pool, batch_requests, environment);
         batch_requests.request_offered_batches(pool, environment);
+        // The search runs once per scan.
+        if config.settings.vote_routing != VoteRouting::All && self.scanned_at == environment.now() {
+            let timeout = config.settings.fetch_delay.max(demand.commit_latency / 2);
+            let losses = batch_requests.duplicates.take_lost_batches(timeout, environment.now());
+            for (origin, digest) in losses {
+                environment.outbox.send(origin, Message::LostBatch(digest));
+            }
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use nuvale_types::{Batch, Committee, Digest, NodeId};
 
 use crate::Timestamp;
@@ -14,6 +14,8 @@ const MAX_UNCOMMITTED_BYTES: usize = 192 << 20;
 /// Committed batches stay available to peers that received the proposal before the batch, and useless
 /// ones to the pending blocks that name them.
 const MAX_RETIRED_BYTES: usize = 24 << 20;
+/// The digests of older retired batches: several seconds' worth at any rate.
+const MAX_EXPIRED_DIGESTS: usize = 16_384;
 /// The memory that a batch occupies besides its encoding.
 const BATCH_OVERHEAD_BYTES: usize = 512;
 
@@ -65,6 +67,8 @@ pub(crate) struct Pool {
     retired: HashMap<Digest, Arc<Batch>>,
     retirement_order: VecDeque<Digest>,
     retired_bytes: usize,
+    expired: HashSet<Digest>,
+    expiry_order: VecDeque<Digest>,
 }
 
 fn get_memory_bytes(batch: &Batch) -> usize {
@@ -90,6 +94,11 @@ impl Pool {
     pub fn mark_as_needed(&mut self, digest: &Digest) -> Option<&PooledBatch> {
         let pooled = self.uncommitted.get_mut(digest)?;
         (!std::mem::replace(&mut pooled.is_marked_as_needed, true)).then_some(pooled)
+    }
+
+    /// Whether the batch was retired and has left the pool since. It is true only once.
+    pub fn take_expired(&mut self, digest: &Digest) -> bool {
+        self.expired.remove(digest)
     }
 
     pub fn iter_sources(&self) -> impl Iterator<Item = Source> {
@@ -181,10 +190,14 @@ impl Pool {
             }
         }
         while self.retired_bytes > MAX_RETIRED_BYTES {
-            let oldest =
-                self.retirement_order.pop_front().and_then(|digest| self.retired.remove(&digest));
-            self.retired_bytes -=
-                get_memory_bytes(&oldest.expect("bytes are counted for stored batches"));
+            let digest = self.retirement_order.pop_front().expect("bytes are counted for batches");
+            let oldest = self.retired.remove(&digest).expect("each listed batch is stored");
+            self.retired_bytes -= get_memory_bytes(&oldest);
+            if self.expiry_order.len() == MAX_EXPIRED_DIGESTS {
+                self.expired.remove(&self.expiry_order.pop_front().expect("the limit is above 0"));
+            }
+            self.expired.insert(digest);
+            self.expiry_order.push_back(digest);
         }
     }
 }

@@ -12,10 +12,11 @@ use nuvale_types::{Digest, NodeId};
 use super::confirmation::Confirmations;
 use super::sampling::ROUND_TRIP_COUNT;
 use super::{Pool, PooledBatch, Source};
+use crate::core::Chain;
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
 use crate::message::MAX_LISTED_DIGESTS;
-use crate::{Message, Timestamp};
+use crate::{Message, Timestamp, VoteRouting};
 
 /// Limits what a slow confirmation adds to the leader's time.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -97,6 +98,7 @@ impl StaleBatches {
         &mut self,
         oldest: &[(PooledBatch, BatchEffect)],
         timeout: Duration,
+        chain: &Chain,
         config: &EpochConfig,
         environment: &mut Environment,
     ) {
@@ -110,10 +112,21 @@ impl StaleBatches {
             self.offers.extend(offer.map(|offer| (pooled.source, offer.clone())));
             let since =
                 offer.map_or(pooled.arrived_at.max(self.view_entered_at), |offer| offer.sent_at);
-            due.extend((now >= since + timeout).then_some(item));
+            due.extend((now >= since + timeout).then_some((item, offer.is_some())));
         }
+        // Every node lists the same batches while commits are slow, and each offer costs two messages per
+        // node. In a large cluster one offer suffices to time a leader that has proposed them, and none is needed once this
+        // node only lags behind the certificate.
+        let is_needed = |((pooled, _), is_repeated): &(&(PooledBatch, _), bool)| {
+            let is_large = config.settings.vote_routing != VoteRouting::All;
+            let height = is_large.then(|| chain.find_proposal_height(&pooled.batch.digest()));
+            height.flatten().is_none_or(|height| {
+                height > chain.get_certified_height() && (*is_repeated || self.offers.is_empty())
+            })
+        };
+        let due = due.into_iter().filter(is_needed).map(|(item, _)| item);
         let (own, others): (Vec<_>, Vec<_>) =
-            due.into_iter().partition(|(pooled, _)| pooled.source == own_source);
+            due.partition(|(pooled, _)| pooled.source == own_source);
         let next = others.iter().find(|(pooled, _)| Some(pooled.source) > self.last_offered_source);
         let other = next.or(others.first()).copied();
         self.last_offered_source =

@@ -27,6 +27,7 @@ fn build_demand() -> Demand {
         last_vote: None,
         commit_latency: Duration::ZERO,
         round_delay: Duration::ZERO,
+        vote_latency: Duration::ZERO,
     }
 }
 
@@ -199,6 +200,49 @@ fn a_reconnected_peer_is_offered_the_own_batches_and_fetches_those_that_it_lacks
         peer_environment.take_messages(),
         [Message::FetchBatches(vec![batches[1].digest()])]
     );
+}
+
+#[test]
+fn the_offer_of_a_batch_that_has_long_been_committed_is_ignored_once() {
+    let ((mut availability, mut environment), large) = (start_node(), sign_stream::<1>(0, 1 << 19));
+    let batches: Vec<_> = (0..60).map(|nonce| build_batch(PEER, nonce, &large)).collect();
+    availability.pool.retire_batches(&batches);
+    let digests = vec![batches[0].digest()];
+    assert!(availability.pool().find_batch(&digests[0]).is_none());
+    for expected in [vec![], vec![Message::FetchBatches(digests.clone())]] {
+        availability.handle_offer(PEER, digests.clone());
+        availability.request_missing_data(&build_demand(), &build_chain(&[]), &mut environment);
+        assert_eq!(environment.take_messages(), expected);
+    }
+}
+
+#[test]
+fn one_proposed_batch_is_offered_at_a_time_and_no_certified_one() {
+    for (is_certified, expected_count) in [(false, 1), (true, 0)] {
+        let ((mut availability, mut environment), mut chain) = (start_node(), build_chain(&[]));
+        let mut builder = ChainBuilder::new((**chain.state().committee()).clone());
+        builder.state = chain.state().clone();
+        availability.config.settings.vote_routing = crate::VoteRouting::Leader;
+        let build_own = |id| build_batch(NodeId(id), 0, &sign_stream::<1>(id.into(), 1));
+        let batches = [2, 3, 4].map(build_own);
+        for batch in &batches {
+            availability.handle_batch(batch.header().origin, batch, &mut environment);
+        }
+        let commit = builder.commit_batches(batches.into());
+        let (id, block) =
+            (commit.blocks[0].full_block.id, commit.blocks[0].full_block.block.clone());
+        let (received_at, origins) = (START_TIME, Vec::new());
+        chain.insert_pending(PendingBlock { id, block, source: PEER, received_at, logged: None, origins });
+        if is_certified {
+            chain.set_highest_certificate(commit.certificate);
+        }
+        let count_offers = |duration| {
+            scan_after(duration, &mut availability, &chain, &mut environment);
+            environment.take_messages().len()
+        };
+        let counts = [TIMEOUT, TIMEOUT / 4, TIMEOUT / 4, TIMEOUT / 2].map(count_offers);
+        assert_eq!(counts, [expected_count, 0, 0, expected_count]);
+    }
 }
 
 /// Ten proposals arrive at once, and the batches of the first five follow 30 ms apart. The round delay

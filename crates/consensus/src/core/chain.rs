@@ -233,6 +233,18 @@ impl Chain {
         self.pending.is_batch_awaited(digest)
     }
 
+    /// The height of an uncommitted block that names the batch, in the view of the highest certificate and
+    /// within the pipeline above it. That view soon commits the block, stalls or yields evidence.
+    pub fn find_proposal_height(&self, digest: &Digest) -> Option<Height> {
+        let certified = &self.highest_certificate()?.header;
+        let pending = self.iter_pending().map(|pending| &pending.block);
+        (self.iter_validated().map(|it| &it.full_block.block).chain(pending))
+            .filter(|block| block.header.view == certified.view)
+            .filter(|block| block.header.height.0 <= certified.height.0 + PIPELINE_WINDOW)
+            .find(|block| block.batch_digests.contains(digest))
+            .map(|block| block.header.height)
+    }
+
     /// V3, V5: exempts `key` and its ancestors from eviction, however far above the committed tip.
     pub fn require_chain(&mut self, key: BlockKey, requirement: Requirement) {
         self.pending.require_chain(key, requirement);

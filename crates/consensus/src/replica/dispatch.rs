@@ -145,7 +145,7 @@ impl Replica {
                     &mut self.environment.outbox,
                 );
             }
-            Message::QueryBatches(_) => {}
+            Message::QueryBatches(_) | Message::LostBatch(_) => {}
             Message::HaveBatches(digests) => {
                 self.config.committee.get_voter(sender)?;
                 self.availability.record_holder(sender, &digests, self.environment.now());

@@ -277,6 +277,7 @@ impl Replica {
             leader_change_goals: self.core.list_leader_change_goals(),
             last_vote: self.core.get_last_vote(),
             commit_latency: self.pacemaker.get_commit_latency(),
+            vote_latency: self.pacemaker.get_vote_latency(now),
             round_delay: self
                 .pacemaker
                 .get_round_delay(now)

@@ -27,7 +27,7 @@ pub struct Route {
 #[derive(Debug)]
 struct SentBatch {
     digest: Digest,
-    /// Each route lists the nodes that have not fetched the batch, and comes with their initial count.
+    /// Each route lists the nodes that have not reported the batch's loss, and comes with their initial count.
     routes: Vec<(Route, usize)>,
 }
 
@@ -90,9 +90,9 @@ impl Routes {
         self.recipients.as_ref().map_or(0, |it| self.node_ids.len().div_ceil(it.group_count))
     }
 
-    /// `peer` has had to fetch the batch `digest` from this node. Slow recipients also fetch what a
-    /// relay has forwarded, so the relay has lost it only once most of its recipients have.
-    pub fn record_fetch(&mut self, peer: NodeId, digest: Digest) {
+    /// No relay has brought `peer` the batch `digest`. That can be the fault of either, so the relay has
+    /// lost it only once most of its recipients say so.
+    pub fn record_loss(&mut self, peer: NodeId, digest: Digest) {
         let Some(age) = self.sent_batches.iter().position(|sent| sent.digest == digest) else {
             return;
         };

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use nuvale_consensus::{Envelope, Recipients};
 use nuvale_flow::peer::{Channel, Roles, Route, Routes};
 use nuvale_types::encoding::encode;
-use nuvale_types::{Batch, Committee, NodeId, NodeIdentity, PublicKey};
+use nuvale_types::{Batch, Committee, Digest, NodeId, NodeIdentity, PublicKey};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -57,7 +57,6 @@ impl Peers {
     pub fn send_batch(&self, recipients: Recipients, batch: &Batch) {
         let (digest, encoded) = (batch.digest(), batch.encoded());
         if let Recipients::One(node_id) = recipients {
-            self.topology.read().routes.lock().record_fetch(node_id, digest);
             return self.send_frame(node_id, Channel::Payload, Frame::Batch(encoded.clone()));
         }
         let Topology { links, routes, .. } = &*self.topology.read();
@@ -99,6 +98,11 @@ impl Peers {
         let (topology, origin) = (self.topology.read(), batch.header().origin);
         let mut keys = topology.links.get(&origin)?.tag_keys.lock();
         keys.as_mut()?.accept_tag(tag, batch.digest()).then_some(origin)
+    }
+
+    /// See `Message::LostBatch`.
+    pub(super) fn record_loss(&self, peer: NodeId, digest: Digest) {
+        self.topology.read().routes.lock().record_loss(peer, digest);
     }
 
     pub fn set_roles(&self, roles: Arc<Roles>) {

@@ -49,6 +49,33 @@ fn origins_and_clients_leave_paused_nodes_within_two_seconds() {
 }
 
 #[test]
+fn a_slow_machine_hands_the_view_past_other_slow_ones_and_only_once() {
+    let step = r#"action = "slow", disk_factor = 20, nodes = ["leader", "leader+1", "leader+2"]"#;
+    let report = run_cluster(31, 3.0, &[step]);
+    assert!(matches!(report.cluster.leader_changes[..], [change] if change.at_s < 2.5), "{report}");
+    let leader = &report.cluster.nodes[usize::from(report.cluster.leader_changes[0].leader_id.0)];
+    assert!(!leader.seconds[2].has_fault, "{report}");
+}
+
+/// The nodes are equally fast, so each is in one run's ten, and one of those runs includes the collector.
+#[test]
+fn a_paused_collector_costs_no_leader_change() {
+    for first_offset in [1, 11, 21] {
+        let nodes = Vec::from_iter((0..10).map(|index| format!("leader+{}", first_offset + index)));
+        let report = run_cluster(31, 2.0, &[&format!(r#"action = "pause", nodes = {nodes:?}"#)]);
+        assert_eq!(report.cluster.leader_changes, [], "{report}");
+        assert!(report.clients.seconds[2].latency.p50_ms < 50.0, "{report}");
+    }
+}
+
+#[test]
+fn a_leader_of_31_nodes_that_holds_batches_for_60_ms_is_replaced() {
+    let step = r#"action = "behavior", behavior = "slow-leader", nodes = ["leader"]"#;
+    let report = run_cluster(31, 3.0, &[step]);
+    assert!(matches!(report.cluster.leader_changes[..], [_]), "{report}");
+}
+
+#[test]
 fn one_leader_change_passes_33_dead_leaders_within_300_ms() {
     let nodes: Vec<_> = (0..33).map(|offset| format!("leader+{offset}")).collect();
     let report = run_cluster(100, 0.5, &[&format!(r#"action = "kill", nodes = {nodes:?}"#)]);

@@ -73,7 +73,23 @@ fn only_the_listed_relays_get_batches_and_the_fastest_get_the_small_ones() {
     );
 }
 
-/// The indexes of the batches that a node of `silent_ids` gets. Node 4 fetches every batch.
+#[test]
+fn new_roles_restart_neither_the_rotation_of_the_relays_nor_their_suspensions() {
+    let [mut steady, mut reassigned] = [(); 2].map(|()| build_routes(31, ORIGIN));
+    let roles = build_roles();
+    for routes in [&mut steady, &mut reassigned] {
+        routes.set_roles(&roles);
+        assert_eq!(list_lost_batches(routes, &[roles.relay_ids[0]], 20).len(), 1);
+    }
+    for _ in 0..20 {
+        reassigned.set_roles(&roles);
+        let [expected, actual] = [&mut steady, &mut reassigned]
+            .map(|routes| routes.route_batch(Digest::ZERO, LARGE_BATCH_BYTES, |_| true));
+        assert_eq!(actual, expected);
+    }
+}
+
+/// The indexes of the batches that a node of `silent_ids` gets. Node 4 reports every batch.
 fn list_lost_batches(routes: &mut Routes, silent_ids: &[NodeId], batch_count: u32) -> Vec<u32> {
     let mut lost_indexes = Vec::new();
     for index in 0..batch_count {
@@ -81,16 +97,16 @@ fn list_lost_batches(routes: &mut Routes, silent_ids: &[NodeId], batch_count: u3
         for route in routes.route_batch(digest, LARGE_BATCH_BYTES, |_| true) {
             if silent_ids.contains(&route.node_id) {
                 lost_indexes.push(index);
-                route.forward_to.into_iter().for_each(|peer| routes.record_fetch(peer, digest));
+                route.forward_to.into_iter().for_each(|peer| routes.record_loss(peer, digest));
             }
         }
-        routes.record_fetch(NodeId(4), digest);
+        routes.record_loss(NodeId(4), digest);
     }
     lost_indexes
 }
 
 #[test]
-fn fetches_move_an_origin_off_every_silent_relay() {
+fn reports_move_an_origin_off_every_silent_relay() {
     let silent_ids = Vec::from_iter((1..100).step_by(3).map(NodeId));
     assert_eq!(list_lost_batches(&mut build_routes(100, ORIGIN), &silent_ids, 200).len(), 33);
 }

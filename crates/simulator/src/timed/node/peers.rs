@@ -91,7 +91,6 @@ impl Peers {
         let mut routes = self.routes.borrow_mut();
         let routes = match recipients {
             Recipients::One(node_id) => {
-                routes.record_fetch(node_id, batch.digest());
                 vec![Route { node_id, forward_to: Vec::new() }]
             }
             Recipients::All => {
@@ -112,12 +111,16 @@ impl Peers {
         self.routes.borrow_mut().set_roles(roles);
     }
 
-    /// Pauses live traffic, or passes on a batch, if the frame of `sender` asks for that.
+    /// Pauses live traffic, suspends a relay or passes on a batch, if the frame of `sender` asks for that.
     pub fn handle_frame(self: &Rc<Self>, sender: NodeId, frame: &Frame) {
-        if let Frame::Message { envelope, .. } = frame
-            && let Message::PauseLiveTraffic(is_paused) = envelope.message
-        {
-            self.is_paused[usize::from(sender.0)].set(is_paused);
+        if let Frame::Message { envelope, .. } = frame {
+            match envelope.message {
+                Message::PauseLiveTraffic(is_paused) => {
+                    self.is_paused[usize::from(sender.0)].set(is_paused)
+                }
+                Message::LostBatch(digest) => self.routes.borrow_mut().record_loss(sender, digest),
+                _ => {}
+            }
         }
         let Frame::Batch { hop: Hop::First { forward_to }, batch } = frame else { return };
         for &node_id in forward_to {
