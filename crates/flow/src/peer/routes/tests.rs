@@ -125,6 +125,16 @@ fn congestion_that_delays_every_relay_leaves_most_of_them_in_use() {
 }
 
 #[test]
+fn a_relay_that_returns_from_a_suspension_gets_only_large_batches() {
+    let (mut routes, roles) = (build_routes(31, ORIGIN), build_roles());
+    routes.set_roles(&roles);
+    list_lost_batches(&mut routes, &[roles.relay_ids[0]], 20);
+    list_lost_batches(&mut routes, &[], 600);
+    let is_used = |bytes| collect_relays(&mut routes, bytes).contains(&roles.relay_ids[0]);
+    assert_eq!([SMALL_BATCH_BYTES, LARGE_BATCH_BYTES].map(is_used), [false, true]);
+}
+
+#[test]
 fn a_silent_relay_is_tried_again_at_growing_intervals() {
     let lost_indexes = list_lost_batches(&mut build_routes(31, ORIGIN), &[NodeId(9)], 10_000);
     assert!(matches!(lost_indexes[..], [0..8, 512..530, 4608..4640]), "{lost_indexes:?}");
