@@ -59,7 +59,11 @@ impl DuplicateTracker {
     }
 
     /// The fetched batches that have had no second copy for `timeout`, each once and with its origin.
-    pub fn take_lost_batches(&mut self, timeout: Duration, now: Timestamp) -> Vec<(NodeId, Digest)> {
+    pub fn take_lost_batches(
+        &mut self,
+        timeout: Duration,
+        now: Timestamp,
+    ) -> Vec<(NodeId, Digest)> {
         let take_loss = |requested: &mut RequestedBatch| {
             let (_, origin) = requested.only_copy.take_if(|(time, _)| now >= *time + timeout)?;
             Some((origin, requested.digest))
@@ -83,7 +87,8 @@ mod tests {
             assert_eq!(tracker.is_debt_exceeded(), is_requested);
             tracker.record_request(&[batch.digest()]);
         }
-        (0..=BYTES_PER_DUPLICATE_BYTE).for_each(|_| tracker.record_batch(&batch, false, START_TIME));
+        (0..=BYTES_PER_DUPLICATE_BYTE)
+            .for_each(|_| tracker.record_batch(&batch, false, START_TIME));
         assert!(!tracker.is_debt_exceeded());
     }
 

@@ -390,7 +390,8 @@ impl Availability {
         fetcher.request_missing_data(demand, config, chain, pool, batch_requests, environment);
         batch_requests.request_offered_batches(pool, environment);
         // The search runs once per scan.
-        if config.settings.vote_routing != VoteRouting::All && self.scanned_at == environment.now() {
+        if config.settings.vote_routing != VoteRouting::All && self.scanned_at == environment.now()
+        {
             let timeout = config.settings.fetch_delay.max(demand.commit_latency / 2);
             let losses = batch_requests.duplicates.take_lost_batches(timeout, environment.now());
             for (origin, digest) in losses {

@@ -232,7 +232,14 @@ fn one_proposed_batch_is_offered_at_a_time_and_no_certified_one() {
         let (id, block) =
             (commit.blocks[0].full_block.id, commit.blocks[0].full_block.block.clone());
         let (received_at, origins) = (START_TIME, Vec::new());
-        chain.insert_pending(PendingBlock { id, block, source: PEER, received_at, logged: None, origins });
+        chain.insert_pending(PendingBlock {
+            id,
+            block,
+            source: PEER,
+            received_at,
+            logged: None,
+            origins,
+        });
         if is_certified {
             chain.set_highest_certificate(commit.certificate);
         }

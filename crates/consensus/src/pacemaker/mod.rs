@@ -141,7 +141,8 @@ impl Pacemaker {
 
     pub fn enter_view(&mut self, view: View, now: Timestamp) {
         // Another node's earlier timeout can make this one pass through a view that a nomination skips.
-        let is_expected = std::mem::replace(&mut self.is_view_end_expected, view <= self.nominated_until);
+        let is_expected =
+            std::mem::replace(&mut self.is_view_end_expected, view <= self.nominated_until);
         if !is_expected {
             if self.get_backoff_level() > 0
                 && self.get_view_timeout(now) >= self.config.settings.max_view_timeout
@@ -460,7 +461,8 @@ impl Pacemaker {
     /// Ends this node's view in favor of the first of `successor_ids` that the followers would not skip.
     pub fn hand_over(&mut self, successor_ids: &[NodeId], environment: &mut Environment) {
         let find_view = |node_id: &NodeId| {
-            let mut views = (1..self.config.quorums().node_count as u64).map(|it| View(self.view.0 + it));
+            let mut views =
+                (1..self.config.quorums().node_count as u64).map(|it| View(self.view.0 + it));
             (views.find(|view| self.config.committee.get_leader(*view) == *node_id))
                 .filter(|view| !self.is_view_skipped(*view, true, environment))
         };

@@ -142,14 +142,16 @@ impl RoleAssigner {
             node.avoided_period_count = count_period(node.avoided_period_count, is_avoided);
             node.originated_bytes = 0;
         }
-        self.is_leader_slow = self.nodes[&leader_id].slow_period_count >= MAX_SLOW_LEADER_PERIOD_COUNT;
+        self.is_leader_slow =
+            self.nodes[&leader_id].slow_period_count >= MAX_SLOW_LEADER_PERIOD_COUNT;
         self.collector_reports.end_period();
         (self.period_end, self.submission_count) = (Some(now + PERIOD), 0);
     }
 
     /// The average scores of the connected followers that have one.
     fn iter_scores(&self, peers: &ConnectedPeers) -> impl Iterator<Item = (Duration, NodeId)> {
-        let connected = self.nodes.keys().filter(|id| **id != self.leader_id && peers.contains(**id));
+        let connected =
+            self.nodes.keys().filter(|id| **id != self.leader_id && peers.contains(**id));
         connected.filter_map(|node_id| Some((self.scores.find_score(*node_id)?.average, *node_id)))
     }
 
@@ -182,12 +184,18 @@ impl RoleAssigner {
     }
 
     /// The followers that could take a role, best first. Without scores, it is the previous leader's ranking.
-    fn rank_candidates(&self, roles: &Roles, peers: &ConnectedPeers, now: Timestamp) -> Vec<NodeId> {
+    fn rank_candidates(
+        &self,
+        roles: &Roles,
+        peers: &ConnectedPeers,
+        now: Timestamp,
+    ) -> Vec<NodeId> {
         let mut node_ids = roles.relay_ids.clone();
         if self.find_median_score(peers).is_some() {
             let is_demoted = |node_id| now < self.nodes[&node_id].demoted_until;
             let mut scores = Vec::from_iter(self.iter_scores(peers));
-            scores.sort_unstable_by_key(|(score, node_id)| (is_demoted(*node_id), *score, *node_id));
+            scores
+                .sort_unstable_by_key(|(score, node_id)| (is_demoted(*node_id), *score, *node_id));
             node_ids = scores.into_iter().map(|(_, node_id)| node_id).collect();
         }
         node_ids.retain(|node_id| self.is_working(*node_id, peers));
@@ -230,21 +238,30 @@ impl RoleAssigner {
         let holders = (0..ingress_node_count).map(|index| roles.ingress_ids.get(index).copied());
         let ingress_ids = holders.filter_map(choose_node).collect();
         let mut next_roles = Roles { collector_id, ingress_ids, relay_ids: Vec::new(), ..*roles };
-        let relay_ids = self.list_fast_nodes(&roles.relay_ids, peers).unwrap_or_else(|| roles.relay_ids.clone());
-        next_roles.relay_ids = relay_ids.into_iter().filter(|id| !next_roles.has_role(*id)).collect();
+        let relay_ids = self
+            .list_fast_nodes(&roles.relay_ids, peers)
+            .unwrap_or_else(|| roles.relay_ids.clone());
+        next_roles.relay_ids =
+            relay_ids.into_iter().filter(|id| !next_roles.has_role(*id)).collect();
         next_roles
     }
 
     /// Leaves out the slow nodes, but at most a third of those that keep up: the others carry their load.
     /// Nodes with similar scores keep the order of `previous_ids`, so that origins keep their relays.
-    fn list_fast_nodes(&self, previous_ids: &[NodeId], peers: &ConnectedPeers) -> Option<Vec<NodeId>> {
+    fn list_fast_nodes(
+        &self,
+        previous_ids: &[NodeId],
+        peers: &ConnectedPeers,
+    ) -> Option<Vec<NodeId>> {
         let limit = compute_limit(self.find_median_score(peers)?);
         let mut scores = Vec::from_iter(self.iter_scores(peers));
         scores.sort_unstable();
         let fast_count = scores.partition_point(|(score, _)| *score <= limit);
         let usable_count = scores.partition_point(|(score, _)| *score <= 2 * limit);
         scores.truncate(fast_count.max(usable_count.min(scores.len() - scores.len() / 3)));
-        scores.sort_by_key(|(_, id)| previous_ids.iter().position(|it| it == id).unwrap_or(usize::MAX));
+        scores.sort_by_key(|(_, id)| {
+            previous_ids.iter().position(|it| it == id).unwrap_or(usize::MAX)
+        });
         for index in 0..scores.len() {
             let limit = compute_limit(scores[index].0);
             if let Some(slower_index) = scores[..index].iter().position(|it| it.0 > limit) {

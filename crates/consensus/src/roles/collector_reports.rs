@@ -28,7 +28,12 @@ impl CollectorReports {
     }
 
     /// Call it at each step. A lock takes up to `delivery_time` longer to reach a follower.
-    pub fn record_locked_height(&mut self, height: Height, delivery_time: Duration, now: Timestamp) {
+    pub fn record_locked_height(
+        &mut self,
+        height: Height,
+        delivery_time: Duration,
+        now: Timestamp,
+    ) {
         if height > self.recent_locks.back().map_or(self.delivered_height, |newest| newest.0) {
             self.recent_locks.push_back((height, now));
         }
@@ -44,8 +49,9 @@ impl CollectorReports {
         has_completed_lock: bool,
         max_faulty: usize,
     ) -> bool {
-        self.reporter_ids
-            .extend((height > self.start_height && height <= self.delivered_height).then_some(reporter));
+        self.reporter_ids.extend(
+            (height > self.start_height && height <= self.delivered_height).then_some(reporter),
+        );
         has_completed_lock && height > self.start_height || self.reporter_ids.len() > max_faulty
     }
 

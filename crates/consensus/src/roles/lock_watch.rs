@@ -33,7 +33,8 @@ impl LockWatch {
         timeout: Duration,
         timers: &mut Timers,
     ) -> Option<Vote> {
-        while self.unlocked.pop_front_if(|(echo, _)| echo.block.height <= locked_height).is_some() {}
+        while self.unlocked.pop_front_if(|(echo, _)| echo.block.height <= locked_height).is_some() {
+        }
         let (echo, sent_at) = *self.unlocked.front()?;
         timers.is_due(Timer::Lock, sent_at + timeout).then_some(())?;
         self.clear_echoes();

@@ -208,7 +208,8 @@ impl RoleTracker {
         {
             assigner.scores.record_report(self.config.node_id, latency);
         }
-        if let Some(roles) = assigner.poll_roles(block.height, &self.roles, &environment.peers, now) {
+        if let Some(roles) = assigner.poll_roles(block.height, &self.roles, &environment.peers, now)
+        {
             self.announce_roles(roles, &mut environment.outbox);
         }
         assigner.scores.record_proposal(block.height, now);

@@ -100,7 +100,8 @@ impl NodeScores {
         let max_latency = compute_limit(compute_median(samples.iter().map(|it| it.2)));
         for (node, round_trip, latency) in samples {
             // The round trip includes the reported latency.
-            let excess = round_trip.saturating_sub(max_round_trip + latency.saturating_sub(max_latency));
+            let excess =
+                round_trip.saturating_sub(max_round_trip + latency.saturating_sub(max_latency));
             node.latest_score = (latency + excess).min(MAX_SCORE_FACTOR * max_latency);
             node.average_score.record_duration(node.latest_score);
         }

@@ -55,7 +55,8 @@ impl TestNode {
             let block = self.get_vote().block;
             self.tracker.record_proposal(block, &mut self.environment);
             for id in 0..31 {
-                let Some((latency_us, round_trip_us)) = get_latency_us(id).zip(get_round_trip_us(id))
+                let Some((latency_us, round_trip_us)) =
+                    get_latency_us(id).zip(get_round_trip_us(id))
                 else {
                     continue;
                 };
@@ -145,7 +146,8 @@ fn a_fast_ingress_node_that_writers_avoid_loses_its_role_within_a_second() {
 #[test]
 fn reported_latencies_rank_the_nodes_that_wait_for_one_lock_and_a_slow_link_counts_too() {
     let mut leader = TestNode::new(LEADER_ID);
-    let get_round_trip_us = |id| Some(if id == 29 { 150_000 } else { 100_000 + 100 * u64::from(id) });
+    let get_round_trip_us =
+        |id| Some(if id == 29 { 150_000 } else { 100_000 + 100 * u64::from(id) });
     leader.run_with_round_trips(2 * PERIOD, get_usual_latency_us, get_round_trip_us);
     assert_eq!(leader.list_ingress_ids(), [28, 27, 26, 25, 24, 23]);
 }
@@ -184,7 +186,9 @@ fn the_leader_replaces_the_collector_if_it_completes_a_lock_first() {
 
 #[test]
 fn a_new_leader_yields_to_more_than_f_faster_nodes_and_an_established_one_to_a_majority() {
-    for (age, fast_count, is_expected) in [(0, 10, false), (0, 11, true), (12, 15, false), (12, 16, true)] {
+    for (age, fast_count, is_expected) in
+        [(0, 10, false), (0, 11, true), (12, 15, false), (12, 16, true)]
+    {
         let mut leader = TestNode::new(LEADER_ID);
         leader.run_for(age * PERIOD, |id| Some(5000 - u64::from(id)));
         leader.run_for(8 * PERIOD, |id| match NodeId(id) {
@@ -201,7 +205,10 @@ fn a_new_leader_yields_to_more_than_f_faster_nodes_and_an_established_one_to_a_m
 fn one_stall_ends_no_role_and_no_view() {
     let mut leader = TestNode::start_leader();
     let is_stalled = |id| [LEADER_ID.0, 27].contains(&id);
-    leader.run_for(PERIOD, |id| if is_stalled(id) { Some(200_000) } else { get_usual_latency_us(id) });
+    leader.run_for(
+        PERIOD,
+        |id| if is_stalled(id) { Some(200_000) } else { get_usual_latency_us(id) },
+    );
     for _ in 0..8 {
         leader.run_for(PERIOD, get_usual_latency_us);
         assert_eq!(leader.tracker.take_successors(&leader.environment), []);
@@ -224,7 +231,9 @@ fn a_new_leader_passes_its_role_to_the_fastest_relay_with_its_first_proposal() {
 fn roles_that_list_a_node_twice_are_refused() {
     let mut follower = TestNode::new(NodeId(0));
     let roles = Roles { collector_id: NodeId(5), ..Roles::from_leader(LEADER_ID) };
-    for [first, second, relay] in [[7, 7, 8], [7, 1, 8], [7, 5, 8], [7, 8, 8]].map(|it| it.map(NodeId)) {
+    for [first, second, relay] in
+        [[7, 7, 8], [7, 1, 8], [7, 5, 8], [7, 8, 8]].map(|it| it.map(NodeId))
+    {
         let roles = Roles { ingress_ids: vec![first, second], relay_ids: vec![relay], ..roles };
         let outbox = &mut follower.environment.outbox;
         assert!(follower.tracker.handle_assignment(LEADER_ID, VIEW, roles, outbox).is_err());

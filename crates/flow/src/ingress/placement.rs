@@ -71,7 +71,9 @@ impl Placement {
     pub fn get_batch_interval(&self, own_id: NodeId, commit_latency: Duration) -> Duration {
         let other_count = self.origin_count.saturating_sub(self.ingress_ids.len());
         let scaled = commit_latency / BATCHES_PER_LATENCY * u32::from(!self.ingress_ids.is_empty());
-        scaled.max(BATCH_INTERVAL_PER_ORIGIN * other_count as u32 * u32::from(self.is_redirecting(own_id)))
+        scaled.max(
+            BATCH_INTERVAL_PER_ORIGIN * other_count as u32 * u32::from(self.is_redirecting(own_id)),
+        )
     }
 
     /// The node for a writer that has stayed at `own_id` for `period_count` periods. An ingress node

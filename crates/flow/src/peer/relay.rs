@@ -63,7 +63,8 @@ impl Suspensions {
 
     /// A relay that has returned ranks last for a while, so only a load that needs every relay tries it again.
     fn has_recent_loss(&self, node_id: NodeId, batch_index: u64) -> bool {
-        let is_recent = |it: &Suspension| batch_index < it.end_index + SUSPENSION_FACTOR * it.batch_count;
+        let is_recent =
+            |it: &Suspension| batch_index < it.end_index + SUSPENSION_FACTOR * it.batch_count;
         self.0.get(&node_id).is_some_and(is_recent)
     }
 
@@ -131,7 +132,9 @@ impl Recipients {
         for node in nodes.iter_mut().filter(|it| suspensions.is_suspended(it.1, batch_index)) {
             node.0 = Class::Suspended;
         }
-        nodes.sort_by_cached_key(|(class, id)| (*class, suspensions.has_recent_loss(*id, batch_index)));
+        nodes.sort_by_cached_key(|(class, id)| {
+            (*class, suspensions.has_recent_loss(*id, batch_index))
+        });
         let relay_count = count_preferred(&nodes).max(min_relay_count);
         let route_to_group = |group_index: usize| {
             let members = nodes.iter().skip(group_index).step_by(self.group_count);
