@@ -288,3 +288,6 @@ and it would lack the chain of its last vote, which it needs to report if the qu
 
 **Two slow disks.** With two followers limited to 20 MiB/s and 200 operations a second, in one run, no append failed and the leader stayed. p99 rose from about 65 ms to between 760 and 1,565 ms for three generators, and was 120 ms after 7 s.
 Such a node commits until 64 MiB wait for its log, and then lags more and more. The likely cause of the delay is that its writers wait for a late receipt that was requested after the first one.
+
+**Nine nodes.** On separate machines, each of the three sites was killed in one run at the peak, and no append failed. p99 was 72 to 168 ms in the two seconds before, and 68 to 590 ms afterward, with medians of 59 to 116 ms over each run.
+Three earlier runs gave no report, because the script had lengthened their workload beyond their time.
