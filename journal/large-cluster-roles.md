@@ -1,5 +1,7 @@
 # Roles in large clusters
 
+[Scores and nominations](large-cluster-tails.md) have since replaced this design's ranking and handover.
+
 ## Problem
 
 On separate 8-core machines, 31 nodes took 57 / 102 ms (p50 / p99) at the peak, and 44 / 69 ms even at 3,000/s. So waits and rounds were the limit,

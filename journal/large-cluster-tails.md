@@ -66,8 +66,24 @@ Bytes limit only this case. With a fifth of the bytes, as with coded shards, the
 After 3 s at the peak, 230 MB wait in the clients, and the machines commit about twice the peak. So the backlog takes 3 to 4 s. With 100 nodes, the p99 of the entries that arrived
 in the following seconds was 3,195, 2,408, 1,671, 1,073, 373 and 87 ms, against 3,408, 2,621, 2,097, 1,507, 635 and 101 ms before. With 31 nodes, one group of machines recovered sooner than before, and one later.
 
+## Result
+
+Alternating runs of 10 s per rate, on the busiest hosts of the five clusters. Only the earlier build, ab03e22a, had link-time optimization. The 31-node runs are of three groups of machines.
+
+| | 3,000/s | 150,000/s | Leader changes |
+|---|---|---|---|
+| 100 nodes | 32 / 82, 31 / 53, 31 / 67 | 65 / 136, 52 / 92, 52 / 116 | 1, 0, 2 |
+| The earlier build | 28 / 41, 27 / 41, 31 / 57 | 50 / 163, 54 / 290, 55 / 92 | 1, 0, 0 |
+| 31 nodes | 20 / 37, 17 / 30, 27 / 57 | 49 / 113, 33 / 70, 65 / 205 | 0, 1, 0 |
+| The earlier build | 19 / 41, 23 / 53, 26 / 56 | 37 / 84, 48 / 129, 52 / 150 | 1, 4, 6 |
+
+**The healthy medians did not improve, and 100 nodes at 3,000/s were worse.** I do not know why. The old ranking favored low IDs, which get every broadcast first, and that may have been worth
+more than I thought. In a quieter cluster, with equal build profiles and single runs of 3 to 5 s, 100 nodes had 25 / 44 and 36 / 83 against 25 / 74 and 41 / 184.
+
 ## Open
 
+- Broadcasts should reach the nodes with a role first, and then the others by score.
+- On the profile `measured`, a leader of 31 nodes that adds 60 ms stayed for 5 s in two of three seeds, although the proposal limit is now 16 ms lower. Only six nodes have writers, and a sample proves too little of the delay.
 - Origins give every relay the same share. Shares that follow each relay's queue would raise the capacity, which shortens the recovery from a pause. The simulated profile `measured` needs them at the peak, with or without silent relays.
 - A writer that leaves its node tries a random one, which may be slow. It should try another ingress node first.
 - The lock takes 4 to 8 ms longer than the log's write at 100 nodes, most of it in two broadcasts of 99 packets. Two collectors that start at opposite ends would halve one of them.
