@@ -14,6 +14,7 @@ use super::position_search::PositionSearch;
 use super::query::PageRequest;
 use super::selection_query::SelectionQuery;
 use super::times::TimeRange;
+use crate::congestion::Congestion;
 use crate::{Client, Error};
 
 /// A follower that has caught up starts a request at most this often. Each costs `max_faulty + 1` answers.
@@ -66,6 +67,7 @@ pub struct SelectionReader {
     /// What remains to be read. Absent before the first page.
     ranges: Option<VecDeque<Range<u64>>>,
     next_request_time: Option<Instant>,
+    congestion: Congestion,
 }
 
 impl SelectionReader {
@@ -80,6 +82,7 @@ impl SelectionReader {
             search: None,
             ranges: None,
             next_request_time: None,
+            congestion: Congestion::default(),
         }
     }
 
@@ -168,7 +171,11 @@ impl SelectionReader {
                 return Err(Error::NoAgreement);
             }
             range.start = page.end_position;
-            self.next_request_time = page.is_at_tip.then_some(started_at + FOLLOW_INTERVAL);
+            page.confirmation_duration
+                .into_iter()
+                .for_each(|it| self.congestion.record_request(it));
+            let interval = FOLLOW_INTERVAL.max(self.congestion.get_interval());
+            self.next_request_time = page.is_at_tip.then_some(started_at + interval);
             if !page.receipts.is_empty() {
                 return Ok(page.receipts);
             }
