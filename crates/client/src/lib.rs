@@ -28,7 +28,6 @@ mod configuration_change;
 mod configuration_checks;
 mod confirmation_state;
 mod conflicting_epochs;
-mod congestion;
 mod connection;
 mod copy_check;
 mod copy_verification;

@@ -12,7 +12,6 @@ use super::lookup::{Lookup, LookupLength};
 use super::repeats::resolve_repeats;
 use super::request::{KeyedEntry, KeyedRequest, RoundFailure, Stage, convert_unsent_error};
 use crate::clock::read_time;
-use crate::congestion::Congestion;
 use crate::{AppendError, Client, Error, Rejection, StreamOptions, StreamWriter};
 
 /// What a writer has in flight at most. Nodes charge a member for the bytes of a round that fails.
@@ -37,8 +36,6 @@ pub(super) struct Rounds {
     /// Until then, the next round waits for a commit of another writer.
     yield_end: Option<Instant>,
     failure: RoundFailure,
-    congestion: Congestion,
-    next_round_time: Instant,
 }
 
 impl Rounds {
@@ -54,16 +51,13 @@ impl Rounds {
             shared_turn_count: 0,
             yield_end,
             failure,
-            congestion: Congestion::default(),
-            next_round_time: Instant::now(),
         }
     }
 
     /// Ends once all senders are dropped and every entry has its outcome.
     pub async fn run(mut self, mut requests: mpsc::UnboundedReceiver<KeyedRequest>) {
         loop {
-            let is_drained = self.waiting.is_empty();
-            if is_drained {
+            if self.waiting.is_empty() {
                 let Some(request) = requests.recv().await else { return };
                 self.waiting.push_back(request);
             }
@@ -71,10 +65,6 @@ impl Rounds {
                 self.yield_end.take().and_then(|end| end.checked_duration_since(Instant::now()))
             {
                 self.client.wait_for_keyed_entry(self.known_length.unwrap_or(0), wait).await;
-            }
-            // A backlog, or entries that have lost their round, do not wait.
-            if is_drained && Instant::now() < self.next_round_time {
-                tokio::time::sleep_until(self.next_round_time).await;
             }
             self.waiting.extend(std::iter::from_fn(|| requests.try_recv().ok()));
             let round = self.take_round();
@@ -116,8 +106,6 @@ impl Rounds {
             Err(error) => return self.fail_requests(round, &error),
         };
         let lookup_duration = started_at.elapsed();
-        self.congestion.record_request(lookup_duration);
-        self.next_round_time = started_at + self.congestion.get_interval();
         let has_other_writer = self.conflict_count > 0
             || self.known_length.is_some_and(|length| length < head.next_sequence);
         self.known_length = Some(head.next_sequence);

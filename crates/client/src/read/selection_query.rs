@@ -1,7 +1,6 @@
 //! Reads the entries of a range of positions that have a recipient or a reference.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
 
 use nuvale_api::decode_hashes;
 use nuvale_api::proto::{self, select_entries_request::Selector};
@@ -31,7 +30,6 @@ pub(super) struct SelectedPage {
     pub end_position: u64,
     /// Whether that is the end of the node's ledger.
     pub is_at_tip: bool,
-    pub confirmation_duration: Option<Duration>,
 }
 
 impl SelectionQuery {
@@ -171,12 +169,7 @@ impl Query for SelectionQuery {
             );
         }
         let is_at_tip = end_position == checkpoint.size;
-        Ok(SelectedPage {
-            receipts,
-            end_position: end_position.max(request.start),
-            is_at_tip,
-            confirmation_duration: None,
-        })
+        Ok(SelectedPage { receipts, end_position: end_position.max(request.start), is_at_tip })
     }
 
     /// Replaces a page that omits an entry with one that covers no position.
@@ -193,12 +186,10 @@ impl Query for SelectionQuery {
         let (positions, entry_count) =
             (request.start..page.end_position, page.receipts.len() as u64);
         // A page with every position of its range needs no confirmation.
-        if positions.end - positions.start == entry_count {
+        if positions.end - positions.start == entry_count
+            || self.confirm_count(client, origin, positions.clone(), entry_count).await?
+        {
             return Ok(page);
-        }
-        let started_at = Instant::now();
-        if self.confirm_count(client, origin, positions.clone(), entry_count).await? {
-            return Ok(SelectedPage { confirmation_duration: Some(started_at.elapsed()), ..page });
         }
         let error = NodeError::from_violation(format!(
             "the page omits an entry of positions {positions:?}"
@@ -211,7 +202,6 @@ impl Query for SelectionQuery {
                 receipts: Vec::new(),
                 end_position: request.start,
                 is_at_tip: false,
-                confirmation_duration: None,
             }),
         }
     }

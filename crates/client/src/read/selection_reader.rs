@@ -14,7 +14,6 @@ use super::position_search::PositionSearch;
 use super::query::PageRequest;
 use super::selection_query::SelectionQuery;
 use super::times::TimeRange;
-use crate::congestion::Congestion;
 use crate::{Client, Error};
 
 /// A follower that has caught up starts a request at most this often. Each costs `max_faulty + 1` answers.
@@ -67,7 +66,6 @@ pub struct SelectionReader {
     /// What remains to be read. Absent before the first page.
     ranges: Option<VecDeque<Range<u64>>>,
     next_request_time: Option<Instant>,
-    congestion: Congestion,
 }
 
 impl SelectionReader {
@@ -82,7 +80,6 @@ impl SelectionReader {
             search: None,
             ranges: None,
             next_request_time: None,
-            congestion: Congestion::default(),
         }
     }
 
@@ -171,11 +168,7 @@ impl SelectionReader {
                 return Err(Error::NoAgreement);
             }
             range.start = page.end_position;
-            page.confirmation_duration
-                .into_iter()
-                .for_each(|it| self.congestion.record_request(it));
-            let interval = FOLLOW_INTERVAL.max(self.congestion.get_interval());
-            self.next_request_time = page.is_at_tip.then_some(started_at + interval);
+            self.next_request_time = page.is_at_tip.then_some(started_at + FOLLOW_INTERVAL);
             if !page.receipts.is_empty() {
                 return Ok(page.receipts);
             }
