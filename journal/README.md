@@ -87,6 +87,7 @@ Each design record has the problem, every option that was tried with its numbers
 - [A valid document says nothing false](strict-documents.md)
 - [The envelope](envelope.md)
 - [The index of recipients, keys and references](envelope-index.md)
+- [The peak with envelopes and followers](envelope-load.md)
 - [Idempotency keys](idempotency-keys.md)
 - [Printing a million receipts](command-line.md)
 - [Other languages, and the size of receipts](gateway.md)

@@ -41,4 +41,4 @@ entries of the peak's traffic. One run each, just after the nodes' start. A seco
 | Disk bytes per receipt, on three nodes together | 1,930 kB | 175 kB (187) |
 
 A receipt still costs each of three nodes about 0.5 ms and 60 kB, in a dozen direct reads: the search of the stream, two proofs and three headers.
-Untried: confirming nodes that send only their certificate's time.
+[Linked headers](envelope-load.md#reads) have since replaced two of those nodes.

@@ -13,12 +13,12 @@ refused, and a thread reads them from the log or the archive. The other options 
 | An embedded key-value store | A log and a recovery of its own beside the ledger's, and more bytes per posting than two LEB128 differences |
 | State of the execution | On the commit path, and in every snapshot |
 
-The price is that runs are neither archived nor scrubbed.
+The price is that runs are never archived. The scrubber reads them, and they count toward the disk's limit.
 
 ## Measurements
 
 `benchmarks/measure_envelopes.py`, with 7 nodes and the generator on one machine of 32 cores, and one run each. **Other work held its load average at 80 to 160**, and
-the read threads have a lowered priority, so the latencies say little about an idle machine. No idle machine was measured.
+the read threads have a lowered priority, so the latencies say little about an idle machine. [An idle one](envelope-load.md) was measured later.
 
 | | Result |
 |---|---|
@@ -39,8 +39,18 @@ Variants of `workloads/envelopes.toml`, at 150,000 appends/s for 5 s:
 
 The index's two threads take 0.9 µs per entry and node. The committer skips blocks without an envelope, but no run compares that with a build without the index.
 
-## Open: a follower that falls behind
+## A follower that falls behind
 
-Nodes keep about 0.3 s of the peak in memory. Each older entry of an inbox costs one read of the disk. The first guess was decompression, and a profile showed
-the block layer instead. One request at a time read 8,600 entries/s, while the largest member of the workload receives 23,000/s, so it cannot catch up at the peak.
-A prototype with 8 concurrent pages read 19,500/s.
+Nodes keep about 0.3 s of the peak in memory. Each older entry of an inbox cost one read of the disk. The first guess was decompression, and a profile showed
+the block layer instead. The largest member of the workload receives 23,000 entries/s.
+
+| Option | Result |
+|---|---|
+| One read per entry | 8,600 entries/s on the busy machine |
+| 8 concurrent pages (prototype) | 19,500/s there. It multiplies the reads of a disk that gives 48,000 a second to all followers |
+| A shared cache of the log's chunks | Not built. A sparse inbox would read a chunk per entry, and followers at different positions would evict each other |
+| One read for entries within 128 positions, up to a span of 380 | Chosen. Its rate grows with the inbox's density, and so with the rate that it must exceed. [Figures](envelope-load.md#reads) |
+
+## Open
+
+Each new key probes one filter page of every run of the last 8 days, and the cache holds the filters of 16 million keys. No ledger with more keys was measured.

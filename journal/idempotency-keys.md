@@ -31,5 +31,10 @@ The row `gateways=N` of `benchmarks/measure_envelopes.py`: N callers of one memb
 
 - An entry waits for the previous round before its own starts. The prototype signs a round on the entries that are in flight, and compares their keys locally.
   Its runs had a lower load (90 against 150), which may explain its whole gain, so it is not adopted.
-- Nodes answer a lookup of keys on their read threads, whose priority is lowered, although it is part of an append. That is the likely reason why keyed appends
-  took a second on the loaded machine, and others 54 ms.
+- The lowered priority of the read threads was suspected of slowing lookups. Removing it [changed nothing](envelope-load.md) for the sender.
+
+## An entry that was not sent
+
+The caller's timer and the stream's writer had separate deadlines, and the caller's came first. So a failed HSM gave an unknown outcome, and the entry could
+still be signed afterwards. The writer now gets each caller's deadline, and a stage that both sides change under a lock decides who states the outcome.
+Ending a lookup at its first entry's deadline was rejected on paper: behind a backlog, each lookup would get a millisecond.
