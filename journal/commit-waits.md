@@ -115,3 +115,12 @@ Four or five rounds each. The cells are median p50 / p99 at the peak, and one ro
 | Six generator machines, not three | 59 / 242 | 60 / 118 | Used from then on |
 
 One series lost its nodes' traces, which exceeded the limit for results.
+
+## Result
+
+[The manual](../docs/reference/performance.md#separate-machines) has the last series, of 23c70913 with both changes. The median ratio of its p50 to that of 0.7.0 in the same round was 0.73 and 0.77 at 3,000/s,
+0.75 at the peak on a LAN, and **1.28 at the peak across sites**. At the peak, its p99 was higher in both clusters, and its p50 was 1.4 and 2.5 times that of `enclave-only`, and 1.08 and 0.98 times that of `--max-faulty 1`.
+So both targets are still missed. On loaded hosts the fifth vote, and not the echo, is the difference: it must come from a slower machine than the fourth.
+
+Three rounds cannot tell whether the 1.28 is noise. Four earlier ratios across sites were 0.66 to 0.83, without the two changes. Those add packets, and a slot of 400 ms does not show
+what a host withholds after seconds of more load. They were also measured only alone. Runs of 10 s with and without them, on loaded hosts, would decide it.
