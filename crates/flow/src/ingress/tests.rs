@@ -322,3 +322,19 @@ fn batch_without_an_end_returns_its_credit_only_while_others_commit() {
         assert_eq!(world.take_refusals().contains(&RefusalReason::Retry), commit_count == 100);
     }
 }
+
+#[test]
+fn a_writer_that_stays_is_offered_every_ingress_node_while_one_role_keeps_changing() {
+    let (mut world, mut suggested_ids) = (World::new(), std::collections::BTreeSet::new());
+    for index in 0..12 {
+        let ingress_ids = [0, 2, 3 + index % 2].map(NodeId).into();
+        world.ingress.set_roles(&Roles { ingress_ids, ..Roles::from_leader(NodeId(5)) });
+        world.now += Duration::from_millis(300);
+        world.send_next(0, 1);
+        let commit = world.chain.commit_batches(Vec::new());
+        world.ingress.handle_commit(&commit, world.now);
+        world.ingress.answers.entry(world.calls[0].0).or_default();
+        suggested_ids.extend(world.ingress.poll_answers().unwrap().1.suggested_node);
+    }
+    assert_eq!(suggested_ids, [0, 2, 3, 4].map(NodeId).into());
+}
