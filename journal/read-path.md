@@ -130,3 +130,21 @@ A loaded machine had reached 7,105, probably through probes. Unanswered ones now
 
 A thread with 12 or more active connections sleeps until 1 ms after the start of its last turn, so that a request wakes no thread. One with fewer never sleeps, because a client
 that awaits each response would get only 1,000 a second. The gain is small, and `append-budget.md` has it.
+
+## One key on the shared threads
+
+A read of up to 8 leaves in memory runs on its connection's thread, because it "takes microseconds". With entries of 64 KiB it hashes 512 KiB, and with
+`omits_entries` the response is too short for backpressure. One member pipelined 512 such reads on each of 200 connections, and another member sent one read at a time.
+Appends were unaffected. The machine was busy, and the builds alternated.
+
+| Build | The other member's slowest read |
+|---|---|
+| Four threads, before the turns (one run) | 12 s |
+| Two threads | 34, 30 and 26 s |
+| Two threads, and 10 ms per key in each 50 ms | 23, 92 and 77 ms, with medians of 0.1 ms |
+
+Beyond that budget a key's reads use the pool, where keys take turns. In `reconciliation.toml` at a fifth of its append rate, the nodes took 21.9, 21.8 and 19.8 s of CPU time before,
+and 22.4, 22.1 and 19.9 s after. The p99 of reads was 367 to 777 ms before and 465 to 750 ms after, at a load average of 120, so that needs a quiet machine.
+
+Two options were not built. A limit on the bytes of an inline read leaves floods of proofs, which gave a median of 53 ms (now 0.1 ms, but 672 ms at worst, in one run). A lock per key
+would stay with a connection whose socket is full. `FindKeys` is exempt, since keyed appends wait for it: a flood of those still gives a median of 81 ms.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nuvale_api::proto::{EntryRun, Freshness};
 use nuvale_storage::{Ledger, LedgerReader, StorageError};
@@ -255,14 +255,17 @@ impl<Role: CallerRole> Call<Role> {
     }
 
     /// Like [`Call::read_ledger`] for a `read` that takes microseconds if its data is in memory.
-    /// It then runs on this thread, which costs this thread less than a hand-over does.
+    /// It then runs on this thread, which costs this thread less than a hand-over does. A key that
+    /// has exhausted its `inline_reads` uses the pool, so that it cannot starve the thread's other connections.
     pub async fn read_briefly<T: Send + 'static>(
         &self,
         max_bytes: usize,
         read: impl Read<T>,
     ) -> Result<T, Status> {
         drop(self.caller.responses.wait_for_charge(max_bytes).await);
-        match self.read_from_memory(&read)? {
+        let budget = &self.caller.inline_reads;
+        let result = budget.try_run_read(Instant::now, || self.read_from_memory(&read));
+        match result.transpose()?.flatten() {
             Some(value) => self.check_role().map(|()| value),
             None => self.read_ledger(max_bytes, read).await,
         }

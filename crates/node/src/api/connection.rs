@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context as TaskContext, Poll};
+use std::time::Instant;
 
 use foldhash::HashMap;
 use nuvale_api::framing::enable_keepalive;
@@ -15,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::server::TlsStream;
 
 use super::message::TRANSFER_TIMEOUT;
-use super::read_pool::ReadShare;
+use super::read_pool::{InlineReadBudget, ReadShare};
 use crate::budget::{Account, Budget, Charge};
 use crate::listener::{BufferedSocket, move_to_current_runtime};
 use crate::metrics::Metrics;
@@ -60,6 +61,7 @@ pub struct KeyLimits {
     pub sessions: Arc<Account>,
     pub requests: Arc<Account>,
     pub responses: Arc<Account>,
+    pub inline_reads: InlineReadBudget,
     pub reads: ReadShare,
     pub reads_for_appends: ReadShare,
 }
@@ -112,6 +114,7 @@ impl ConnectionTable {
                 sessions: Account::open_nested(&self.session_memory, Some(&self.memory)),
                 requests: Account::open(&self.memory),
                 responses: Account::open(&self.memory),
+                inline_reads: InlineReadBudget::new(Instant::now()),
                 reads: ReadShare::new(MAX_READS_PER_KEY),
                 reads_for_appends: ReadShare::new(MAX_APPEND_READS_PER_KEY),
             })

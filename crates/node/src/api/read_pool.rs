@@ -6,6 +6,7 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
 
 use nuvale_types::BargingMutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -17,6 +18,9 @@ const APPEND_THREAD_COUNT: usize = 8;
 /// Against a thread of the default priority, a read gets a quarter of a contended core. Less
 /// would delay commits, which wait for a read that is preempted while it has the index locked.
 const NICE_INCREMENT: i32 = 5;
+/// One key's reads run outside the pool for at most `MAX_INLINE_DURATION` in each such period.
+const INLINE_PERIOD: Duration = Duration::from_millis(50);
+const MAX_INLINE_DURATION: Duration = Duration::from_millis(10);
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -46,6 +50,42 @@ impl ReadShare {
 
     pub async fn acquire_permit(&self) -> ReadPermit {
         self.0.clone().acquire_owned().await.expect("the semaphore stays open")
+    }
+}
+
+/// Bounds the time for which one key's reads occupy the threads that serve all keys' connections.
+pub struct InlineReadBudget(BargingMutex<InlinePeriod>);
+
+struct InlinePeriod {
+    start: Instant,
+    used_duration: Duration,
+}
+
+impl InlineReadBudget {
+    pub fn new(now: Instant) -> Self {
+        Self(BargingMutex::new(InlinePeriod { start: now, used_duration: Duration::ZERO }))
+    }
+
+    /// Runs `read` on this thread, or returns `None` if the current period's budget is exhausted. An excess
+    /// is not carried over, because it may be a preemption.
+    pub fn try_run_read<T>(
+        &self,
+        get_time: impl Fn() -> Instant,
+        read: impl FnOnce() -> T,
+    ) -> Option<T> {
+        let start = get_time();
+        let mut period = self.0.lock();
+        if start >= period.start + INLINE_PERIOD {
+            *period = InlinePeriod { start, used_duration: Duration::ZERO };
+        }
+        if period.used_duration >= MAX_INLINE_DURATION {
+            return None;
+        }
+        drop(period);
+        let value = read();
+        let duration = get_time() - start;
+        self.0.lock().used_duration += duration;
+        Some(value)
     }
 }
 
@@ -137,6 +177,7 @@ pub fn lower_thread_priority() {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
     use std::sync::mpsc;
 
     use futures::future::join_all;
@@ -144,6 +185,23 @@ mod tests {
     use parking_lot::Mutex;
 
     use super::*;
+
+    #[test]
+    fn inline_reads_stop_at_the_budget_and_resume_in_the_next_period() {
+        let now = Cell::new(Instant::now());
+        let budget = InlineReadBudget::new(now.get());
+        let count_reads = |duration| {
+            let run_read = |_| budget.try_run_read(|| now.get(), || now.set(now.get() + duration));
+            (0..20).map_while(run_read).count()
+        };
+        assert_eq!(count_reads(MAX_INLINE_DURATION / 4), 4);
+        now.set(now.get() + MAX_INLINE_DURATION);
+        assert_eq!(count_reads(Duration::ZERO), 0);
+        now.set(now.get() + INLINE_PERIOD);
+        assert_eq!(count_reads(3 * MAX_INLINE_DURATION), 1);
+        now.set(now.get() + INLINE_PERIOD);
+        assert_eq!(count_reads(MAX_INLINE_DURATION / 4), 4);
+    }
 
     #[tokio::test]
     async fn a_cancelled_read_is_told_so_and_keeps_its_share_until_it_returns() {

@@ -1,5 +1,8 @@
 //! The protocol for framed reads, spoken without the SDK.
 
+use std::cell::Cell;
+
+use futures::future::join_all;
 use futures::{SinkExt, StreamExt};
 use nuvale_api::encode_hashes;
 use nuvale_api::files::read_key_file;
@@ -11,15 +14,16 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::codec::Framed;
 
 use super::{assert_nodes_serve, connect_tls};
-use crate::support::TestCluster;
+use crate::support::{TestCluster, generate_lines};
 
 const CANCELLED: i32 = 1;
 
 async fn open_connection(
     cluster: &TestCluster,
+    member_id: MemberId,
 ) -> Framed<impl AsyncRead + AsyncWrite + Unpin + use<>, MessageCodec<FramedReadResponse>> {
     let node = &cluster.get_genesis().nodes[0];
-    let key = read_key_file(cluster.get_directory().get_member_key_file(MemberId(0))).unwrap();
+    let key = read_key_file(cluster.get_directory().get_member_key_file(member_id)).unwrap();
     let stream = connect_tls(&node.client_address, &key, node.host_key, FRAMED_READ_PROTOCOL).await;
     let mut frames = Framed::new(stream, MessageCodec::new(1 << 20));
     assert_eq!(frames.next().await.unwrap().unwrap(), FramedReadResponse::default());
@@ -43,7 +47,7 @@ fn build_read(request_id: u32, known_size: u64) -> FramedReadRequest {
 async fn a_waiting_read_delays_no_other_and_ends_when_it_is_cancelled() {
     let cluster = TestCluster::start(4).await;
     cluster.append_lines(0, "first\nsecond\nthird").await;
-    let mut frames = open_connection(&cluster).await;
+    let mut frames = open_connection(&cluster, MemberId(0)).await;
     frames.send(build_read(1, u64::MAX)).await.unwrap();
     frames.send(build_read(2, 2)).await.unwrap();
     let response = frames.next().await.unwrap().unwrap();
@@ -63,7 +67,7 @@ async fn a_waiting_read_delays_no_other_and_ends_when_it_is_cancelled() {
 async fn a_repeated_id_or_too_many_open_requests_close_the_connection() {
     let mut cluster = TestCluster::start(4).await;
     for request_ids in [vec![7, 7], (0..=MAX_PIPELINED_READS as u32).collect()] {
-        let mut frames = open_connection(&cluster).await;
+        let mut frames = open_connection(&cluster, MemberId(0)).await;
         for request_id in request_ids {
             frames.send(build_read(request_id, u64::MAX)).await.unwrap();
         }
@@ -84,10 +88,56 @@ async fn a_page_without_entries_marks_only_those_that_the_caller_may_see() {
     });
     let freshness = Some(Freshness { known_size: 0, min_size: 2, wait_ms: 10_000 });
     let read = ReadRequest { freshness, max_count: 2, omits_entries: true, ..Default::default() };
-    let mut frames = open_connection(&cluster).await;
+    let mut frames = open_connection(&cluster, MemberId(0)).await;
     frames.send(FramedReadRequest { request_id: 1, query: Some(Query::Read(read)) }).await.unwrap();
     let response = frames.next().await.unwrap().unwrap();
     let Some(Answer::Read(page)) = response.answer else { panic!("{response:?}") };
     let contents = Vec::from_iter(page.leaves.into_iter().map(|leaf| leaf.content.unwrap()));
     assert_eq!(contents, [Content::OmittedEntryHash(own_hash), Content::LeafHash(other_hash)]);
+}
+
+/// It counts the busy member's responses during each read, so it does not depend on the machine's speed.
+#[tokio::test]
+async fn the_reads_of_large_entries_from_memory_do_not_starve_another_member() {
+    const CONNECTION_COUNT: usize = 64;
+    const OPEN_REQUEST_COUNT: u32 = 64;
+    let cluster = TestCluster::start(4).await;
+    cluster.append_lines(0, &generate_lines(60_000, 8)).await;
+    let freshness = Some(Freshness { known_size: 8, min_size: 0, wait_ms: 10_000 });
+    let read = ReadRequest { freshness, max_count: 8, omits_entries: true, ..Default::default() };
+    let build_request =
+        |request_id| FramedReadRequest { request_id, query: Some(Query::Read(read)) };
+    let mut other_frames = open_connection(&cluster, MemberId(1)).await;
+    let connections = (0..CONNECTION_COUNT).map(|_| open_connection(&cluster, MemberId(0)));
+    let response_count = Cell::new(0);
+    let run_busy_member =
+        join_all(join_all(connections).await.into_iter().map(async |mut frames| {
+            for request_id in 0..OPEN_REQUEST_COUNT {
+                frames.send(build_request(request_id)).await.unwrap();
+            }
+            loop {
+                let response = frames.next().await.unwrap().unwrap();
+                assert!(response.answer.is_some(), "{response:?}");
+                response_count.set(response_count.get() + 1);
+                frames.send(build_request(response.request_id)).await.unwrap();
+            }
+        }));
+    let open_count = CONNECTION_COUNT * OPEN_REQUEST_COUNT as usize;
+    let count_overtaking_responses = async {
+        let mut counts = Vec::new();
+        while response_count.get() < 4 * open_count {
+            let start_count = response_count.get();
+            other_frames.send(build_request(1)).await.unwrap();
+            assert!(other_frames.next().await.unwrap().unwrap().answer.is_some());
+            counts.extend((start_count > 0).then(|| response_count.get() - start_count));
+        }
+        counts
+    };
+    let mut counts = tokio::select! {
+        _ = run_busy_member => unreachable!(),
+        counts = count_overtaking_responses => counts,
+    };
+    counts.sort_unstable();
+    let median_count = counts[counts.len() / 2];
+    assert!(median_count < open_count / 8, "{median_count} responses overtook the median read");
 }
