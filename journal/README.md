@@ -22,6 +22,7 @@ Each design record has the problem, every option that was tried with its numbers
 - [Large clusters](large-clusters.md)
 - [Roles in large clusters](large-cluster-roles.md)
 - [Tails of large clusters](large-cluster-tails.md)
+- [Limiting nominations](nominations.md)
 
 ## Speed of appends
 

@@ -155,6 +155,7 @@ impl Pacemaker {
             let leader_id = self.config.committee.get_leader(self.view);
             self.suspensions.record_failure(leader_id, self.config.quorums().max_faulty, now);
         }
+        self.nominations.leave_view(now);
         (self.view, self.watchdog) = (view, Watchdog::new(&self.config, now));
     }
 
@@ -368,6 +369,9 @@ impl Pacemaker {
         let (view, now, is_leader) =
             (self.view, environment.now(), self.config.is_leader_of(self.view));
         self.lower_backoff(chain, now);
+        if chain.has_certificate_in(view) {
+            self.nominations.record_commit(now);
+        }
         if participation.must_hand_over {
             self.signing_blocked_at = now;
         }
@@ -392,9 +396,10 @@ impl Pacemaker {
         let last_view = self.timeouts.find_highest_view(self.config.committee.get_leader(view));
         if let Some(last_view) = last_view.filter(|last_view| *last_view >= view) {
             let node_count = self.config.quorums().node_count as u64;
+            // With `node_count - 1`, the leader would nominate itself.
             if self.config.settings.ingress_node_count > 0
-                && (1..node_count).contains(&(last_view.0 - view.0))
-                && self.nominations.try_record(false, now)
+                && (1..node_count - 1).contains(&(last_view.0 - view.0))
+                && self.nominations.is_allowed(false, now)
             {
                 self.nominated_until = last_view;
             }
@@ -468,7 +473,7 @@ impl Pacemaker {
         };
         if let Some(view) = successor_ids.iter().find_map(find_view)
             && self.requested_timeout < Some(self.view)
-            && self.nominations.try_record(true, environment.now())
+            && self.nominations.is_allowed(true, environment.now())
         {
             let successor = self.config.committee.get_leader(view);
             tracing::info!(%successor, "handing over the view, because most nodes vote sooner");

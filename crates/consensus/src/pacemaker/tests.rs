@@ -113,27 +113,46 @@ impl Follower {
     }
 }
 
-#[test]
-fn followers_accept_a_nominated_successor_at_growing_intervals() {
+/// Each step is a view: its age in ms if it has committed, and how many later views its leader's timeout covers.
+/// Returns whether a follower sends the same timeout.
+fn list_followed_nominations<const N: usize>(steps: [(Option<u32>, u64); N]) -> [bool; N] {
     let (mut follower, committee) = (Follower::new(), build_config(NODE_ID).committee);
     follower.pacemaker.config.settings.ingress_node_count = 1;
     let mut view = View(1);
-    let mut is_followed = |delay_ms: u32| {
-        let leader_id = committee.get_leader(view);
-        let nomination = View(view.0 + 3);
+    steps.map(|(age_ms, skipped_count)| {
+        view = View(view.0 + 7);
+        let (leader_id, nomination) = (committee.get_leader(view), View(view.0 + skipped_count));
         let timeout = Timeout::sign(&committee, leader_id, nomination, &derive_host_key(leader_id));
         let Follower { pacemaker, environment, .. } = &mut follower;
-        environment.advance_time(delay_ms * MILLISECOND);
         pacemaker.enter_view(view, environment.now());
+        if age_ms.is_some() {
+            pacemaker.nominations.record_commit(environment.now());
+        }
+        environment.advance_time(age_ms.unwrap_or(60_000) * MILLISECOND);
         pacemaker.handle_timeouts(leader_id, &[timeout], environment).unwrap();
         follower.has_timed_out_after(Duration::ZERO);
         let requested = follower.pacemaker.get_requested_timeout();
         assert!([Some(view), Some(nomination)].contains(&requested));
-        view = View(view.0 + 7);
         requested == Some(nomination)
-    };
-    let actual = [0, 900, 100, 1900, 100, 1_300_000, 1000].map(&mut is_followed);
-    assert_eq!(actual, [true, false, true, false, true, true, true]);
+    })
+}
+
+#[test]
+fn followers_accept_a_nominated_successor_at_growing_intervals() {
+    let ages_ms = [200, 500, 400, 1000, 1999, 3999, 8000, 1_300_000, 1000];
+    let actual = list_followed_nominations(ages_ms.map(|age_ms| (Some(age_ms), 3)));
+    assert_eq!(actual, [false, true, false, true, false, false, true, true, true]);
+}
+
+#[test]
+fn a_view_without_a_nomination_raises_the_required_age_too() {
+    assert!(!list_followed_nominations([(Some(500), 0), (Some(900), 3)])[1]);
+}
+
+#[test]
+fn a_leader_cannot_nominate_without_a_commit_or_nominate_itself() {
+    let actual = list_followed_nominations([(None, 3), (Some(60_000), 6), (Some(60_000), 5)]);
+    assert_eq!(actual, [false, false, true]);
 }
 
 #[test]
@@ -141,6 +160,8 @@ fn a_leader_nominates_the_first_successor_that_its_followers_would_not_skip() {
     let mut leader = Follower::new();
     leader.pacemaker.end_view(&mut leader.environment);
     leader.pacemaker.enter_view(View(7), START_TIME);
+    leader.pacemaker.nominations.record_commit(START_TIME);
+    leader.environment.advance_time(750 * MILLISECOND);
     leader.environment.peers.set_connected(NodeId(2), false);
     leader.pacemaker.hand_over(&[2, 5, 1].map(NodeId), &mut leader.environment);
     assert_eq!(leader.pacemaker.get_requested_timeout(), Some(View(7 + 4)));

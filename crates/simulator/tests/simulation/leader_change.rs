@@ -1,11 +1,15 @@
 //! Leader changes complete. Durations are simulated, and include no processor time.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::mpsc;
 use std::time::Duration;
 
 use nuvale_consensus::{Envelope, Message, Report};
 use nuvale_simulator::{Packet, Scenario, Simulation, Violation};
-use nuvale_types::{Epoch, Signature, SignedStatement, Statement};
+use nuvale_test_support::expect_failure;
+use nuvale_types::fixtures::derive_host_key;
+use nuvale_types::{Epoch, NodeId, Signature, SignedStatement, Statement, Timeout, View};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -120,4 +124,92 @@ fn a_view_start_with_an_invalid_signature_cannot_enter_the_view_certificate()
     simulation.run_for(Duration::from_secs(1))?;
     assert_eq!(simulation.get_status(leader).view, view);
     Ok(())
+}
+
+fn deliver_timeout(simulation: &mut Simulation, sender: usize, recipient: usize, view: u64) {
+    let node_id = NodeId(sender as u16);
+    let timeout =
+        Timeout::sign(simulation.get_committee(), node_id, View(view), &derive_host_key(node_id));
+    let envelope = Envelope { epoch: Epoch(0), message: Message::Timeouts(vec![timeout]) };
+    simulation.deliver_packet(sender, recipient, Packet::Message(envelope));
+}
+
+/// Every third node sends only timeouts. As leader it sends a distant nomination to two honest nodes, in turn.
+/// With the timeouts of that pair, the other faulty ones can end the view of each honest leader before the nominee.
+/// Returns whether an append commits within `timeout`.
+fn is_append_committed_despite_nominations(
+    node_count: usize,
+    timeout: Duration,
+) -> Result<bool, Violation> {
+    let mut simulation = Simulation::new(Scenario::new(node_count as u16, 0));
+    simulation.wait_for_convergence()?;
+    simulation.run_for(Duration::from_secs(5))?;
+    let first_leader = usize::from(simulation.get_status(0).leader_id.0);
+    let faulty =
+        Vec::from_iter((0..node_count / 3).map(|index| (first_leader + 3 * index) % node_count));
+    let honest = Vec::from_iter((0..node_count).filter(|index| !faulty.contains(index)));
+    let timeout_views = Rc::new(RefCell::new(vec![0; node_count]));
+    let (recorded_views, silent) = (timeout_views.clone(), faulty.clone());
+    simulation.set_packet_filter(move |from, to, packet| {
+        if let Some(Message::Timeouts(timeouts)) = packet.find_message()
+            && let [timeout] = timeouts[..]
+            && !silent.contains(&from)
+        {
+            recorded_views.borrow_mut()[from] = timeout.view.0;
+        }
+        !silent.contains(&from) && !silent.contains(&to)
+    });
+    simulation.submit_entries(0, honest[0], 1);
+
+    // The view after a faulty leader's begins, and all nodes would see its leader's distant timeout.
+    let mut recipients =
+        honest.iter().filter(|it| !faulty.contains(&((*it + node_count - 1) % node_count))).cycle();
+    let deadline = simulation.get_time() + timeout;
+    let (mut handled_view, mut nominated_at, mut nominator) = (0, Duration::ZERO, first_leader);
+    while simulation.get_acknowledgements().is_empty() && simulation.get_time() < deadline {
+        let views = honest.iter().map(|&index| simulation.get_status(index).view.0);
+        let (view, now) = (views.min().expect("there are honest nodes"), simulation.get_time());
+        let get_leader = |view| usize::from(simulation.get_committee().get_leader(View(view)).0);
+        let leader = get_leader(view);
+        let precedes_faulty_leader = |view: &u64| faulty.contains(&get_leader(view + 1));
+        let last_skipped = (view..).find(precedes_faulty_leader).expect("the leaders rotate");
+        let follower_count =
+            timeout_views.borrow().iter().filter(|it| **it >= last_skipped).count();
+        let is_new_view = std::mem::replace(&mut handled_view, view) != view;
+        if !faulty.contains(&leader) && is_new_view {
+            for sender in faulty.iter().copied().filter(|sender| *sender != nominator) {
+                for &recipient in &honest {
+                    deliver_timeout(&mut simulation, sender, recipient, last_skipped);
+                }
+            }
+        } else if faulty.contains(&leader)
+            && follower_count < 2
+            && now >= nominated_at + POLL_INTERVAL
+        {
+            (nominated_at, nominator) = (now, leader);
+            let recipient = *recipients.next().expect("the cycle has no end");
+            let nomination = (view..view + node_count as u64 - 1).rfind(precedes_faulty_leader);
+            let nomination = nomination.expect("the leaders rotate");
+            deliver_timeout(&mut simulation, leader, recipient, nomination);
+        }
+        simulation.run_for(Duration::from_micros(500))?;
+    }
+    println!("the run ended in view {handled_view} at {:?}", simulation.get_time());
+    Ok(!simulation.get_acknowledgements().is_empty())
+}
+
+#[test]
+fn faulty_leaders_that_nominate_to_few_nodes_cannot_keep_skipping_the_honest_ones() {
+    assert_eq!(is_append_committed_despite_nominations(16, Duration::from_secs(120)), Ok(true));
+}
+
+#[test]
+fn known_issue_one_nomination_gives_faulty_nodes_no_run_of_views() {
+    expect_failure(is_append_committed_despite_nominations(16, Duration::from_secs(1)).unwrap());
+}
+
+#[test]
+#[ignore = "simulates minutes"]
+fn commits_of_31_nodes_resume_after_one_nomination() {
+    assert_eq!(is_append_committed_despite_nominations(31, Duration::from_secs(500)), Ok(true));
 }

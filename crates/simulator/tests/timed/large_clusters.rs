@@ -141,3 +141,21 @@ fn known_issue_p99_is_under_50_ms_with_100_nodes() {
     assert_eq!(report.clients.total.failed_count, 0);
     expect_failure(report.clients.total.latency.p99_ms < 50.0);
 }
+
+/// The leader's disk becomes slow, so it nominates a node. Five of 16 report a latency of zero.
+#[test]
+fn a_node_that_wins_the_leadership_by_a_false_latency_cannot_censor() {
+    let nodes = Vec::from_iter((1..6).map(|index| format!("leader+{}", 3 * index)));
+    let steps = [
+        r#"action = "slow", disk_factor = 20, nodes = ["leader"]"#,
+        &format!(
+            r#"action = "behavior", behavior = "understate-latency,censor", nodes = {nodes:?}"#
+        ),
+    ];
+    let report = run_cluster(16, 2.0, &steps);
+    let leaders =
+        report.cluster.leader_changes.iter().map(|change| usize::from(change.leader_id.0));
+    let has_fault = leaders.map(|index| report.cluster.nodes[index].seconds[1].has_fault);
+    assert_eq!(Vec::from_iter(has_fault), [true, false], "{report}");
+    assert!(report.clients.total.latency.max_ms < 500.0, "{report}");
+}
