@@ -78,7 +78,7 @@ def verify_read(verifier: Verifier, leaves: list[Json], last_line: Json) -> None
         last_line = normalize_hexadecimal(last_line)
         known_names = {"checkpoint", "certificate", "range_proof", "epoch_proofs"}
         require(last_line.keys() <= known_names, "the checkpoint line has an unknown field")
-        verifier.verify_epoch_proofs(last_line)
+        verifier.verify_attached_proofs(last_line)
         checkpoint = verifier.verify_certificate(last_line["certificate"])
         is_committed = CHECKPOINT(last_line["checkpoint"]) == CHECKPOINT(checkpoint)
         require(is_committed, "the certificate does not commit `checkpoint`")

@@ -79,7 +79,7 @@ class Verifier:
         """
         try:
             document = normalize_hexadecimal(document)
-            self.verify_epoch_proofs(document)
+            self.verify_attached_proofs(document)
             if "kind" in document:
                 self.verify_evidence(document, iter(following))
             elif "statement" in document:
@@ -139,7 +139,7 @@ class Verifier:
         require(len(signatures) > epoch.configuration["max_faulty"], "too few nodes signed")
 
         def verify_line(line: Json) -> Json:
-            self.verify_epoch_proofs(line)
+            self.verify_attached_proofs(line)
             self.verify_receipt(normalize_hexadecimal(line))
             return line
 
@@ -211,14 +211,30 @@ class Verifier:
             require(is_conflict, "the statements do not conflict")
 
     def verify_epoch_proofs(self, document: Json) -> None:
-        proofs = document.get("epoch_proofs", [])
-        require(isinstance(proofs, list), "epoch_proofs is not a list")
-        for proof in proofs:
+        for proof in parse_epoch_proofs(document):
             self._verify_epoch_proof(proof)
 
+    def verify_attached_proofs(self, document: Json) -> None:
+        """Like `verify_epoch_proofs`, but stops at a proof that may be of a dropped epoch."""
+        for proof in parse_epoch_proofs(document):
+            try:
+                self._verify_epoch_proof(proof)
+            except InvalidError:
+                if self._follows_unproved_tail(proof["record"]["change"]["epoch"]):
+                    return
+                raise
+
+    def _follows_unproved_tail(self, number: int) -> bool:
+        proofs = (
+            epoch.starting_proof for known, epoch in self.epochs.items() if 0 < known <= number
+        )
+        return any(
+            is_recovery(proof)
+            and has_unproved_tail(proof["certificate"]["header"], proof["record"])
+            for proof in proofs
+        )
+
     def _verify_epoch_proof(self, proof: Json) -> None:
-        EPOCH_PROOF(proof)
-        proof = normalize_hexadecimal(proof)
         record, certificate = proof["record"], proof["certificate"]
         change, number = record["change"], certificate["header"]["epoch"]
         known_number = max(known for known in self.epochs if known <= number)
@@ -317,6 +333,14 @@ def normalize_hexadecimal(value: Json) -> Json:
     return value.lower() if is_digest else value
 
 
+def parse_epoch_proofs(document: Json) -> list[Json]:
+    proofs = document.get("epoch_proofs", [])
+    require(isinstance(proofs, list), "epoch_proofs is not a list")
+    for proof in proofs:
+        EPOCH_PROOF(proof)
+    return list(map(normalize_hexadecimal, proofs))
+
+
 def remove_epoch_proofs(document: Json) -> Json:
     return {name: value for name, value in document.items() if name != "epoch_proofs"}
 
@@ -338,22 +362,26 @@ def load_verifier(cluster_file: Path) -> Verifier:
     return Verifier(tomllib.loads(cluster_file.read_text("utf-8-sig")))
 
 
-def verify_recovery_header(header: Json, record: Json) -> None:
+def hash_recovery_batch_list(header: Json, record: Json, nonce: int) -> str:
+    batch_header = U64(header["epoch"]) + U16(0) + U64(nonce) + U32(1) + b"\1"
+    batch_digest = hash_message("batch", batch_header, STORED_RECORD(record), U32(0))
+    return hash_message("batch-list", U32(1), DIGEST(batch_digest))
+
+
+def has_unproved_tail(header: Json, record: Json) -> bool:
     """The nonce of the block's batch is 1 if the operators have signed an unproved tail."""
+    return bool(header["batch_list_digest"] == hash_recovery_batch_list(header, record, 1))
 
-    def hash_batch_list(nonce: int) -> str:
-        batch_header = U64(header["epoch"]) + U16(0) + U64(nonce) + U32(1) + b"\1"
-        batch_digest = hash_message("batch", batch_header, STORED_RECORD(record), U32(0))
-        return hash_message("batch-list", U32(1), DIGEST(batch_digest))
 
-    has_unproved_tail = header["batch_list_digest"] == hash_batch_list(1)
+def verify_recovery_header(header: Json, record: Json) -> None:
+    is_unproved = has_unproved_tail(header, record)
     prepared = header["prepared"]
-    max_uncertified_count = prepared["checkpoint"]["size"] if has_unproved_tail else 0
+    max_uncertified_count = prepared["checkpoint"]["size"] if is_unproved else 0
     expected = {
         "timestamp_ms": min(header["timestamp_ms"], max_uncertified_count),
         "height": prepared["height"] + 1,
         "parent": prepared["digest"],
-        "batch_list_digest": hash_batch_list(int(has_unproved_tail)),
+        "batch_list_digest": hash_recovery_batch_list(header, record, int(is_unproved)),
     }
     for name, value in expected.items():
         require(header[name] == value, f"the recovery header's {name} is not {value}")

@@ -1,5 +1,6 @@
 """Runs `nuvale dev` on free ports, with the binary that NUVALE_BINARY names."""
 
+import copy
 import json
 import os
 import random
@@ -82,3 +83,22 @@ def wait_for_evidence(cli: Cli, node_id: int) -> list[Json]:
         assert time.monotonic() < deadline, f"node {node_id} has no evidence"
         time.sleep(0.1)
     return list(map(json.loads, lines))
+
+
+def alter_each_value(value: Json) -> Iterator[Json]:
+    """Yields one copy of `value` for each of its scalars, with that scalar altered, and one for
+    each of its objects, with an unknown field."""
+    if isinstance(value, dict):
+        yield value | {"amount": 5}
+    if isinstance(value, dict | list):
+        for key in value if isinstance(value, dict) else range(len(value)):
+            for item in alter_each_value(value[key]):
+                altered: Json = copy.copy(value)
+                altered[key] = item
+                yield altered
+    elif isinstance(value, bool):
+        yield not value
+    elif isinstance(value, int):
+        yield value + 1
+    elif isinstance(value, str):
+        yield ("1" if value[0] == "0" else "0") + value[1:]

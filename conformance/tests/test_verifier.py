@@ -6,7 +6,6 @@ import json
 import os
 import re
 import signal
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -18,6 +17,7 @@ from conformance.verifier import Verifier, load_verifier
 
 from support import (
     REPOSITORY,
+    alter_each_value,
     append_entry,
     break_leader,
     run_cluster,
@@ -27,25 +27,6 @@ from support import (
 
 QUORUM = 5
 Output = tuple[Path, dict[str, Json]]
-
-
-def alter_each_value(value: Json) -> Iterator[Json]:
-    """Yields one copy of `value` for each of its scalars, with that scalar altered, and one for
-    each of its objects, with an unknown field."""
-    if isinstance(value, dict):
-        yield value | {"amount": 5}
-    if isinstance(value, dict | list):
-        for key in value if isinstance(value, dict) else range(len(value)):
-            for item in alter_each_value(value[key]):
-                altered: Json = copy.copy(value)
-                altered[key] = item
-                yield altered
-    elif isinstance(value, bool):
-        yield not value
-    elif isinstance(value, int):
-        yield value + 1
-    elif isinstance(value, str):
-        yield ("1" if value[0] == "0" else "0") + value[1:]
 
 
 def assert_only_original_verifies(verifier: Verifier, document: Json) -> None:
