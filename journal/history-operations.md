@@ -12,7 +12,7 @@ A node's restart also ended its verification.
 | What does an export read? | Everything; nothing; the end and the known damage | The newest 64 MiB, missing segments, those with recorded damage, and each one after a damaged one. A report can then claim a damaged block, which makes a loss too small and never too large. `declare-loss` corrects that while appends run |
 | What does a removal read? | Everything; only the samples | The samples. The rule of [wipe.md](wipe.md) concerns erasure, and a removed node can return with its copy. A test takes that path. The cost: whoever destroys a removed disk by hand has had no full read |
 | What ties a saved verification to its copy? | A copy ID; a time; each file's inode and change time | The last. A restore copies an ID too, and clocks step back. The model's mutation `ResumeWithOtherFiles` loses an entry without this rule |
-| Does a repeated command resume too? | Begin again; save its nonce; save it with an expiry | At first it began again, since a wipe could otherwise rest on a read of any age. A fixed expiry is too long for a small ledger and too short for 37 days of reading. It now continues while its pauses are no longer than its running time, which at most doubles the age of a read |
+| Does a repeated command resume too? | Save its nonce while its pauses are no longer than its running time (debbc6ad); also compare the files after a pause; begin again | Begin again. With a saved nonce, a test erased the only intact copy: the other nodes had kept running and answered from memory, although their segments were overwritten during the pause. Comparing inodes and change times after a pause would still count a sector or an archived object that was damaged in it. The cost: an interrupted command repeats up to 37 days of reading |
 | How fast does a verification read? | 256 MiB/s; a latency target; yield to the log | Four threads, each of which waits for a write that has outlasted its previous read. That needs no baseline |
 | How fast is history fetched? | 100 MB/s; the rule of [catch-up](catch-up.md) | That rule, with the node's own commit latency |
 

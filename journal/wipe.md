@@ -37,6 +37,6 @@ commits during the read. The unmutated model has 358,144 states for three honest
 
 ## Not done
 
-[history-operations.md](history-operations.md) has since removed these limits.
+[history-operations.md](history-operations.md) has since removed these limits, except that of a repeated command.
 A node's read is not saved, so its restart begins it again, and so does a repeated command. At 256 MiB/s a year of history takes 4 days.
 A removal still needs the full read. Only the loss of the vote, for which an incident waits, needs none.

@@ -38,14 +38,9 @@ pub struct WipeCheck {
 }
 
 impl WipeCheck {
-    /// `archive_id` is that of the copy that is to be erased. With the `nonce` of an earlier check, the nodes continue its reads.
-    pub fn new(
-        client: &Client,
-        node_id: NodeId,
-        archive_id: Option<ArchiveId>,
-        nonce: Digest,
-    ) -> Self {
-        Self { check: CopyCheck::new(client, nonce, false), node_id, archive_id, gaps: Vec::new() }
+    /// `archive_id` is that of the copy that is to be erased.
+    pub fn new(client: &Client, node_id: NodeId, archive_id: Option<ArchiveId>) -> Self {
+        Self { check: CopyCheck::new(client, false), node_id, archive_id, gaps: Vec::new() }
     }
 
     /// Takes as long as the other nodes need to read their whole copies. `is_running` returns whether the
@@ -81,7 +76,7 @@ impl WipeCheck {
 
 impl Client {
     pub(crate) async fn check_removal(&self, challenge: &HistoryChallenge) -> Result<(), Error> {
-        let check = &CopyCheck::new(self, Digest(generate_random_bytes()), true);
+        let check = &CopyCheck::new(self, true);
         run_removal_rounds(|| async {
             let (_, size) = check.fetch_certified_size(None).await?;
             let verify_copy = move |node_id| check.verify_copy(node_id, size);
@@ -164,8 +159,8 @@ struct CopyCheck {
 }
 
 impl CopyCheck {
-    fn new(client: &Client, nonce: Digest, reads_only_samples: bool) -> Self {
-        Self { client: client.clone(), nonce, reads_only_samples }
+    fn new(client: &Client, reads_only_samples: bool) -> Self {
+        Self { client: client.clone(), nonce: Digest(generate_random_bytes()), reads_only_samples }
     }
 
     async fn verify_copy(&self, node_id: NodeId, size: u64) -> Result<ChallengeAnswer, Error> {

@@ -270,10 +270,14 @@ const UNREAD_PAYLOAD: &str = "an entry that no challenge is likely to select";
 
 /// Prepares a change that replaces node 3 with node 4. No node scrubs.
 pub async fn start_with_unread_entry() -> TestCluster {
+    start_with_unread_entry_and_settings("").await
+}
+
+pub async fn start_with_unread_entry_and_settings(storage_settings: &str) -> TestCluster {
     let mut cluster = TestCluster::create(4).await;
     for node_id in cluster.list_nodes() {
         let settings_file = cluster.get_directory().get_settings_file(node_id);
-        fs::write(settings_file, format!("[storage]\n{NO_SCRUBBER}\n")).unwrap();
+        fs::write(settings_file, format!("[storage]\n{NO_SCRUBBER}\n{storage_settings}")).unwrap();
     }
     cluster.start_and_wait().await;
     cluster.start_standby_nodes(&[4]).await;

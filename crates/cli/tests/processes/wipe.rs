@@ -2,16 +2,20 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 
 use nuvale_storage::LockedDirectory;
 use nuvale_testkit::local_cluster::StatePart;
-use nuvale_types::NodeId;
+use nuvale_types::{Digest, NodeId};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::reconfiguration::lost_history::{
     declare_loss, wait_for_complete_copies, wait_for_status,
 };
-use crate::storage::{alter_unread_payload, find_unread_payload, start_with_unread_entry};
+use crate::storage::{
+    alter_unread_payload, find_unread_payload, start_with_unread_entry,
+    start_with_unread_entry_and_settings,
+};
 use crate::support::{Invocation, Load, TIMEOUT, TestCluster, generate_lines, wait_until};
 
 const NODE: NodeId = NodeId(3);
@@ -111,6 +115,36 @@ async fn a_copy_that_is_replaced_after_its_verification_does_not_count() {
     while !lines.next_line().await.unwrap().expect(expected).contains(expected) {}
     assert_eq!(wipe.wait().await.unwrap().code(), Some(1));
     assert!(find_unread_payload(get_data_path(&cluster, NODE, FIRST_SEGMENT)).is_some());
+}
+
+/// The ledger is idle, so with the same nonce the nodes would answer the repeated command from memory.
+#[tokio::test]
+async fn a_repeated_wipe_counts_no_segment_that_was_altered_during_its_pause() {
+    let mut cluster = start_with_unread_entry_and_settings("segment_bytes = 65536").await;
+    cluster.append_lines(0, "seals the first segment").await;
+    assert!(get_data_path(&cluster, NodeId(0), "log/0000000001.segment").exists());
+    cluster.stop_nodes(&[NODE]).await.unwrap();
+    // No saved nonce may count, even that of a command that has run for an hour.
+    let (started_at, running_time) = (SystemTime::now(), Duration::from_secs(3600));
+    let saved_check = serde_json::json!({
+        "nonce": Digest::ZERO, "started_at": started_at, "running_time": running_time,
+    });
+    let check_file = get_data_path(&cluster, NODE, "wipe-check.json");
+    fs::write(&check_file, saved_check.to_string()).unwrap();
+    let lock = LockedDirectory::try_lock(&get_data_path(&cluster, NODE, "")).unwrap().unwrap();
+    let mut wipe = invoke_wipe(&cluster, NODE, "60s").spawn();
+    let mut lines = BufReader::new(wipe.stderr.take().unwrap()).lines();
+    while !lines.next_line().await.unwrap().unwrap().contains("the other copies are intact") {}
+    wipe.kill().await.unwrap();
+    drop(lock);
+
+    [0, 1, 2, 4].into_iter().for_each(|node_id| drop(alter_unread_payload(&cluster, node_id)));
+    let wipe = invoke_wipe(&cluster, NODE, "5s");
+    wipe.expect_error(1, "nothing was erased: the remaining nodes hold 0 independent copies").await;
+    assert!(find_unread_payload(get_data_path(&cluster, NODE, FIRST_SEGMENT)).is_some());
+
+    restart_stopped_nodes(&mut cluster).await;
+    wipe_running_node(&mut cluster, NODE).await;
 }
 
 #[tokio::test]

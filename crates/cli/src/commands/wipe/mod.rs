@@ -1,12 +1,9 @@
 //! `nuvale wipe`: erases a node's copy of the ledger once enough others are verified (J5).
 
-mod saved_check;
-
 use std::fs;
-use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Context;
 use nuvale_api::epoch_file::read_epochs;
@@ -17,7 +14,6 @@ use nuvale_storage::{LockedDirectory, find_ledger_id, read_archive_id};
 use nuvale_types::{LedgerId, NodeId};
 use rustix::process::{Pid, Signal, kill_process};
 
-use self::saved_check::{SavedCheck, get_check_file};
 use super::node::NodeLocation;
 use crate::exit::ClassifyError;
 use crate::key_option::KeyOption;
@@ -94,14 +90,9 @@ async fn check_other_copies(
     let archive_id = read_archive_id(path)
         .context("cannot identify the node's archive: set the node's AWS_ variables")
         .or_usage_error()?;
-    let check_file = get_check_file(path);
-    let saved = SavedCheck::resume_or_start(&check_file, SystemTime::now());
-    let mut check = WipeCheck::new(client, node_id, archive_id, saved.nonce);
+    let mut check = WipeCheck::new(client, node_id, archive_id);
     let is_running = || !list_node_processes(path).is_empty();
-    let result = tokio::select! {
-        result = check.verify_other_copies(is_running) => result,
-        never = saved.save_periodically(&check_file) => match never {},
-    };
+    let result = check.verify_other_copies(is_running).await;
     let is_removed = client.cluster().get_committee().find_node(node_id).is_none();
     if result.is_err() && (is_removed || !is_running()) {
         let change = format!("submit `configuration propose --readd {node_id}`, and ");
@@ -114,13 +105,6 @@ async fn check_other_copies(
     let directory = stop_node(path).await?;
     let result = check.confirm_other_copies().await;
     result.with_context(|| format!("nothing was erased, and node {node_id} is stopped"))?;
-    // The next wipe must read the copies again.
-    match fs::remove_file(&check_file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => {}
-        result => {
-            result.with_context(|| format!("nothing was erased: cannot delete {check_file:?}"))?
-        }
-    }
     Ok(directory)
 }
 
