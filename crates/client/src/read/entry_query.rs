@@ -11,7 +11,7 @@ use nuvale_types::{
 };
 
 use super::query::{PageRequest, Query, VerifiedPage};
-use super::receipt_times::verify_timeliness;
+use super::timeliness::verify_timeliness;
 use crate::client::Node;
 use crate::committed::StreamProof;
 use crate::{Client, CommittedEntry, Error, NodeError, TrustedCheckpoint};

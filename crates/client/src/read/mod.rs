@@ -31,6 +31,7 @@ mod statement_reader;
 mod stream_head;
 mod streams;
 mod time_bound;
+mod timeliness;
 mod times;
 
 pub(crate) use self::entry_query::{CertificateChoice, get_requested_count};
