@@ -27,7 +27,8 @@ def test_a_signal_ends_a_follower(cluster, min_size, signal_number):
 
 
 def test_a_repeated_signal_ends_a_follower_that_is_blocked_on_stdout(cluster):
-    cluster.create_client().open_stream().append(bytes(65_000))
+    # The output exceeds the pipe's capacity, which the follower raises to 1 MiB.
+    cluster.create_client().open_stream().append_many([bytes(65_000)] * 32)
     identity = ["--cluster", cluster.cluster_file, "--key", cluster.get_key_file()]
     command = [BINARY, "read", "--follow", "--timeout=600", *identity]
     follower = cluster.start_process("follower", command, stdout=subprocess.PIPE)
