@@ -23,6 +23,8 @@ use crate::support::{TestCluster, wait_until};
 const MEMBER_COUNT: u32 = 400;
 /// 1 TB of segments, which is the default `max_local_bytes`.
 const LOCAL_FILE_COUNT: u64 = 3700;
+/// A pass takes about 20 lookups per local segment, including those of its tables.
+const MAX_PASS_LOOKUP_COUNT: usize = 30 * LOCAL_FILE_COUNT as usize;
 
 fn build_options(url: &str, node_name: String) -> StorageOptions {
     let archive = ArchiveOptions::new(url.into(), node_name);
@@ -72,7 +74,18 @@ async fn measure_costs(month_count: u64, local_file_count: u64) -> [usize; 5] {
     let start = open_storage(Some(0)).1;
     let (storage, pass) = open_storage(None);
     assert!(storage.recovered.state.frontier().size() > ledger.state.frontier().size());
-    wait_until("a pass ends", async || storage.ledger.get_status().scrub_pass_total > 0).await;
+    // Each segment costs a request to the archive's threads, so the scheduler sets the duration of a pass.
+    let has_pass_ended = || storage.ledger.get_status().scrub_pass_total > 0;
+    while !has_pass_ended() {
+        let lookup_count = pass.lookup_count.load(Ordering::Relaxed);
+        assert!(
+            lookup_count < MAX_PASS_LOOKUP_COUNT,
+            "no pass has ended in {lookup_count} lookups"
+        );
+        let has_advanced = || pass.lookup_count.load(Ordering::Relaxed) > lookup_count;
+        wait_until("the pass advances", async || has_pass_ended() || has_advanced()).await;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
     let get_length = |name| root.path().join(name).metadata().unwrap().len() as usize;
     [
         start.lookup_count.load(Ordering::Relaxed),
