@@ -8,6 +8,7 @@ mod cutoff;
 mod envelopes;
 mod epoch_file;
 mod freshness;
+mod linked_headers;
 mod mock;
 mod new_keys;
 mod page_limits;

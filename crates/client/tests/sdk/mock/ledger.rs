@@ -8,7 +8,9 @@ use nuvale_execution::fixtures::ChainBuilder;
 use nuvale_types::encoding::encode;
 use nuvale_types::fixtures::sign_configuration_record;
 use nuvale_types::merkle::{PartialTree, RangeProof, prove_consistency};
-use nuvale_types::{Batch, Committee, Configuration, ControlRecord, Entry, StreamKey, Submission};
+use nuvale_types::{
+    Batch, Committee, Configuration, ControlRecord, Entry, Header, StreamKey, Submission,
+};
 use proto::leaf::Content;
 
 /// Small, so that tests cross page boundaries.
@@ -147,6 +149,24 @@ impl MockLedger {
             range_proof,
             ..Default::default()
         }
+    }
+
+    /// The page is one group under the newest certificate.
+    pub fn read_stream_with_ancestors(
+        &self,
+        request: proto::ReadStreamRequest,
+        ancestors: &[Header],
+    ) -> proto::ReadStreamResponse {
+        let mut response = self.read_stream(request);
+        if !response.groups.is_empty() {
+            response.groups = vec![proto::CertifiedGroup {
+                entry_count: response.runs.len() as u32,
+                certificate: self.encode_certificate(),
+                range_proof: response.range_proof.clone(),
+                ancestor_headers: ancestors.iter().map(|header| encode(header).into()).collect(),
+            }];
+        }
+        response
     }
 
     pub fn read_stream(&self, request: proto::ReadStreamRequest) -> proto::ReadStreamResponse {

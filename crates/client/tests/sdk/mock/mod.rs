@@ -15,7 +15,9 @@ use nuvale_api::proto::ledger_server::LedgerServer;
 use nuvale_api::tls::build_server_config;
 use nuvale_client::{Client, ClientOptions, Cluster};
 use nuvale_types::fixtures::{build_configuration, derive_host_key, derive_member_key};
-use nuvale_types::{Configuration, Evidence, MemberId, NodeId, PublicKey, StreamId, StreamKey};
+use nuvale_types::{
+    Configuration, Evidence, Header, MemberId, NodeId, PublicKey, StreamId, StreamKey,
+};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, mpsc};
@@ -54,6 +56,8 @@ pub enum Behavior {
     HangUntilReconnect(usize),
     /// Ignores `with_earliest_certificates`.
     PostdateReceipts,
+    /// Certifies each page of a stream with the newest certificate, and sends these as its ancestors.
+    SendAncestorHeaders(Vec<Header>),
     IgnoreEvidenceRequests,
     /// Selects the entries at these positions exactly if they do not match.
     InvertSelection(Vec<u64>),

@@ -227,6 +227,10 @@ impl Ledger for MockService {
             let page_index = self.0.short_page_count.fetch_add(1, Ordering::Relaxed);
             request.max_count = u64::from(page_index % 8 != 7);
         }
+        if let Behavior::SendAncestorHeaders(headers) = self.get_behavior() {
+            let ledger = self.get_ledger()?;
+            return Ok(Response::new(ledger.lock().read_stream_with_ancestors(request, &headers)));
+        }
         if let Behavior::ShortenAndPostdatePages(max_count) = self.get_behavior()
             && request.max_count > max_count
         {
