@@ -74,3 +74,7 @@ A second model reviewer found that these changes weakened the tests, and they we
 - The simulator excuses only the early votes above the limit. It accepts a refused recovery only with a survivor beyond the minimum, or after a broken leader of 4 nodes:
   there, one honest survivor and the two lost nodes are a quorum, so a fork is ambiguous without any false report (seed 103 of the disaster test).
 - `slow_links` runs three cases that miss the target, as expected failures.
+
+**A follower changed its branch.** `enclave_only_clients_see_different_entries_at_one_position` failed in 7 of 16 runs at a load average of 450. The leader had swapped the batches each time.
+The twin signs at once, and the replica's proposal left 6 to 23 ms later. A follower of the replica had by then seen votes for the twin's block, and could fetch it after `fetch_delay` and vote for it.
+That is correct, so the test's setup was wrong. Its followers now have `withhold-block-fetches`. The assertions and timeouts are unchanged.

@@ -75,6 +75,7 @@ async fn read_both_halves(cluster: &TestCluster, leader: NodeId, size: u64) -> V
 /// Returns an `enclave-only` cluster, its leader, and two receipts for one position.
 async fn start_forked_cluster() -> (TestCluster, NodeId, Vec<Value>) {
     let (cluster, pinned) = start_pinned_cluster(CommitRule::EnclaveOnly, 3).await;
+    pinned.withhold_block_fetches(&cluster).await;
     let (leader, receipts) = append_in_both_halves(&cluster, pinned).await;
     cluster.verify_lines(&receipts).await;
     assert_eq!(receipts[0]["position"], receipts[1]["position"]);

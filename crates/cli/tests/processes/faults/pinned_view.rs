@@ -56,6 +56,12 @@ impl PinnedView {
         Self { view: statuses[0].view, leader_id: statuses[0].leader_id, withholding_ids }
     }
 
+    /// Until [`Self::release_timeouts`], followers get proposals from the leader alone.
+    pub async fn withhold_block_fetches(&self, cluster: &TestCluster) {
+        set_behaviors(cluster, &self.withholding_ids, "withhold-timeouts,withhold-block-fetches")
+            .await;
+    }
+
     /// `behavior` outlasts [`Self::release_timeouts`].
     pub async fn set_fault(&mut self, cluster: &TestCluster, node_id: NodeId, behavior: &str) {
         self.withholding_ids.retain(|id| *id != node_id);
