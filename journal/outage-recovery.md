@@ -74,3 +74,11 @@ Failed appends of seeds 1, 5 and 6, simulated. The other three seeds had none.
 The thousands were refusals. Rounds of over 1 s had restarted the detection of overload by accident, and the shorter ones did not.
 A span of 250 ms lowered the longest wait further, and slowed the drain. A fixed span cannot follow the arrivals once a commit takes longer than it, hence the previous round.
 The margin is small: these machines drain at 1.1 to 1.6 times the arrival rate.
+
+## A backlog on slow links
+
+A span that equals the previous round commits only what arrives. With 95 ms of delay between seven processes and a pause of 5 s, appends still waited 3.5 s after 30 s.
+With the earlier span of 1 s, the wait was under 1.5 s after 7 s. That is one run each on a busy machine. Against scripted nodes with a latency of 450 ms, the backlog took 30 s instead of 3 s.
+
+Adding 250 ms to every round failed 286 appends of seed 1 above. Adding 500 ms once the backlog has lasted for 5 s failed 23 of seed 5 (commit "Lengthen the span once a backlog has lasted").
+Neither is kept, and the unchanged span was not simulated beside them. The issue is open: `known_issue_backlog_of_an_outage_drains_at_any_commit_latency`.
