@@ -291,3 +291,10 @@ Such a node commits until 64 MiB wait for its log, and then lags more and more. 
 
 **Nine nodes.** On separate machines, each of the three sites was killed in one run at the peak, and no append failed. p99 was 72 to 168 ms in the two seconds before, and 68 to 590 ms afterward, with medians of 59 to 116 ms over each run.
 Three earlier runs gave no report, because the script had lengthened their workload beyond their time.
+
+## A stall that only the model had
+
+A batch interval of 2 ms made `silent_leaders_do_not_get_the_backoff_of_a_burst` fail in one of its ten cases: the link carried 14.3 MB for a burst of 10 MB, against 11.2 to 12.2 MB in the others.
+The model added the time of prioritized control messages to the end of its queue. After 1.7 s of transfers that was a gap of 148 ms without a batch's byte, and the node fetched 4 ms before the gap ended.
+A real link interleaves those messages. The model now slows the following packets by that time, so the link carries the same bytes in the same time. The test and its limits are unchanged.
+A link that really stalls between frames remains a known issue.

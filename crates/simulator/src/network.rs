@@ -79,11 +79,37 @@ struct InboundLink {
     idle_at: Timestamp,
     carried_bytes: usize,
     has_control_priority: bool,
+    /// The time of the prioritized packets that have overtaken the queue, and have delayed no packet yet.
+    overtaking_time: Duration,
+    /// From the first byte of the last queued packet to its last.
+    last_duration: Duration,
 }
 
 impl InboundLink {
     fn is_prioritized(&self, packet: &Packet) -> bool {
         self.has_control_priority && packet.is_message_of(Channel::Control)
+    }
+
+    /// Returns the time at which the link has carried `packet`.
+    ///
+    /// A real link interleaves prioritized packets with the queue. Arrivals that are scheduled cannot be
+    /// delayed here, so later packets take that time instead, at no less than 5% of the link's rate.
+    fn carry_packet(&mut self, packet: &Packet, now: Timestamp) -> Timestamp {
+        let bytes = packet.measure_bytes();
+        let duration = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
+        self.carried_bytes += bytes;
+        let idle_time = now.saturating_sub(self.idle_at);
+        self.overtaking_time = self.overtaking_time.saturating_sub(idle_time);
+        self.idle_at = self.idle_at.max(now);
+        if self.is_prioritized(packet) {
+            self.overtaking_time += duration;
+            return now + duration;
+        }
+        let added_time = self.overtaking_time.min(19 * duration);
+        self.overtaking_time -= added_time;
+        self.last_duration = duration + added_time;
+        self.idle_at += self.last_duration;
+        self.idle_at
     }
 }
 
@@ -129,9 +155,9 @@ impl Network {
     }
 
     pub fn get_queue_delay(&self, index: HostIndex, now: Timestamp) -> Duration {
-        self.inbound_links
-            .get(&index)
-            .map_or(Duration::ZERO, |link| link.idle_at.saturating_sub(now))
+        self.inbound_links.get(&index).map_or(Duration::ZERO, |link| {
+            (link.idle_at + link.overtaking_time).saturating_sub(now)
+        })
     }
 
     pub fn is_congested(&self, index: HostIndex, packet: &Packet, now: Timestamp) -> bool {
@@ -153,8 +179,7 @@ impl Network {
             return Vec::new();
         }
         let (bytes, link) = (packet.measure_bytes(), &self.inbound_links[&recipient]);
-        let duration = Duration::from_secs_f64(bytes as f64 / link.bytes_per_second);
-        let duration = (duration + jitter).min(queue_delay);
+        let duration = (link.last_duration + jitter).min(queue_delay);
         let count = duration.div_duration_f64(2 * Backlog::REPORT_INTERVAL) as u32 + 1;
         let received_bytes = bytes / (count as usize + 1);
         let build_report = |index| {
@@ -185,14 +210,10 @@ impl Network {
         }
         let mut earliest = now + delay;
         if let Some(inbound) = self.inbound_links.get_mut(&link.1) {
-            let bytes = packet.measure_bytes();
-            let duration = Duration::from_secs_f64(bytes as f64 / inbound.bytes_per_second);
-            inbound.carried_bytes += bytes;
-            inbound.idle_at = inbound.idle_at.max(now) + duration;
+            earliest = inbound.carry_packet(packet, now) + delay;
             if inbound.is_prioritized(packet) {
-                return [Some(earliest + duration), None];
+                return [Some(earliest), None];
             }
-            earliest = inbound.idle_at + delay;
         }
         let last_arrival = self.last_arrivals.entry(link).or_default();
         let arrival = (earliest + random.draw_jitter(added_delay)).max(*last_arrival);
