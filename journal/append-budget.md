@@ -151,3 +151,33 @@ One run each of the other mixes, with only the turns and the generator's change:
 - **45,000 reads wake the read pool 45,000 times.** Reads after an append never reach the pool, and turns left their 40 µs in the node unchanged. I did not find which change removed most of the 1.1 s.
 - **Credit limits a bulk file.** Simulated, 1.5 MB take 25 ms with or without more credit.
 - **The group interval oscillates.** The rate of submissions is steady. My script had started its samples of `combined.toml` before the peak, so the commit latency looked too short.
+
+## Release builds in runs of 10 s
+
+One quiet 32-core AMD machine without IFMA ran the rows below in order, three times for each build, alternately and starting with 0.7.0. Each run had a new ledger, a new seed and a warmup of 2 s.
+The workload is `peak.toml` with the stated changes. CPU time is sampled from the seventh second of `nuvale bench` on, and memory is the largest node's resident set after the run. No append or read failed in the 42 runs.
+
+| Load | Build | p50 / p99 (ms) | View changes | Node cores | Generator cores | Steal, in cores | MiB |
+|---|---|---|---|---|---|---|---|
+| 3,000/s | 91f9362b | 4.9 / 7.2, 4.9 / 7.7, 5.5 / 15.0 | 0, 0, 0 | 6.6, 6.8, 7.2 | 0.7, 0.7, 0.8 | 0.0, 0.1, 0.1 | 210, 210, 205 |
+| | 0.7.0 | 5.4 / 13.3, 5.7 / 10.5, 4.8 / 8.0 | 0, 0, 0 | 8.5, 8.3, 8.1 | 0.8, 0.8, 0.7 | 0.0, 0.1, 0.0 | 150, 152, 160 |
+| 4,000 connections | 91f9362b | 42.8 / 98.2, 36.6 / 60.7, 51.2 / 83.3 | 0, 0, 0 | 14.8, 15.3, 13.9 | 8.4, 8.8, 8.0 | 1.2, 0.1, 3.2 | 375, 362, 371 |
+| | 0.7.0 | 68.9 / 290.8, 90.1 / 334.6, 53.6 / 117.6 | 0, 1, 0 | 18.3, 17.1, 18.7 | 6.3, 5.9, 6.5 | 0.3, 0.5, 0.0 | 371, 356, 345 |
+| Two followers down | 91f9362b | 10.5 / 15.5, 9.6 / 17.4, 11.9 / 19.0 | 0, 0, 0 | 10.4, 10.6, 10.1 | 5.4, 5.3, 5.4 | 0.2, 0.0, 0.7 | 286, 295, 293 |
+| | 0.7.0 | 20.1 / 32.0, 21.6 / 72.4, 18.8 / 35.0 | 0, 0, 0 | 11.2, 10.9, 10.9 | 5.3, 5.3, 5.2 | 0.0, 0.0, 0.0 | 265, 277, 261 |
+| 31 nodes, 15,000/s | 91f9362b | 32.1 / 98.4, 25.6 / 57.1, 29.4 / 60.8 | 2, 1, 1 | 21.5, 22.0, 20.9 | 1.9, 1.9, 1.8 | 1.1, 0.1, 1.2 | 300, 302, 298 |
+| | 0.7.0 | 79.3 / 214.3, 81.4 / 235.5, 72.4 / 241.8 | 2, 3, 1 | 22.8, 21.3, 22.8 | 1.7, 1.6, 1.8 | 0.2, 1.6, 0.3 | 189, 179, 180 |
+| Peak | 91f9362b | 13.8 / 57.5, 10.7 / 17.5, 10.4 / 15.9 | 0, 0, 0 | 13.2, 14.0, 14.4 | 5.3, 5.4, 5.3 | 1.1, 0.1, 0.0 | 287, 275, 278 |
+| | 0.7.0 | 15.0 / 48.9, 15.0 / 26.3, 14.1 / 22.3 | 0, 0, 0 | 17.3, 17.3, 17.5 | 5.5, 5.4, 5.6 | 0.3, 0.1, 0.1 | 280, 259, 256 |
+| Peak, `enclave-only` | 91f9362b | 11.2 / 18.9, 10.0 / 16.7, 9.8 / 14.5 | 0, 0, 0 | 13.1, 13.5, 13.7 | 5.4, 5.4, 5.4 | 0.1, 0.0, 0.0 | 276, 272, 273 |
+| | 0.7.0 | 14.8 / 73.2, 13.7 / 57.4, 14.2 / 31.4 | 0, 0, 0 | 17.1, 17.5, 17.1 | 5.5, 5.5, 5.4 | 0.5, 0.0, 1.3 | 293, 294, 277 |
+| Peak, 15 s | 91f9362b | 11.7 / 444.4, 10.5 / 17.4, 11.5 / 18.1 | 0, 0, 0 | 12.6, 14.2, 13.9 | 4.9, 5.4, 5.4 | 0.2, 0.1, 0.1 | 372, 302, 279 |
+| | 0.7.0 | 16.6 / 1004.5, 14.9 / 808.4, 24.3 / 43.5 | 1, 1, 0 | 15.6, 15.5, 14.7 | 5.0, 4.9, 4.9 | 0.4, 0.0, 4.3 | 345, 385, 278 |
+
+- **4,000 connections miss the p99 of 50 ms in every run**, and are slower than the 30 / 55 of the runs of 4 s above. So is 0.7.0, which had 52 / 130, so the machine or the duration may be the cause. No run separated them from the later changes.
+  The p50 rises with the steal time. The generator takes about 2 cores more than that of 0.7.0.
+- The p99 of 444 ms and 0.7.0's two stalls fit the disk's step (`stalls.md`), but these runs were not traced. Three samples of a random start do not show that either build stalls less.
+- The peak's p99 of 57.5 ms coincided with 1.1 cores of steal time.
+- At 3,000/s the ranges of the two builds overlap, in p50 and in p99. Only the cores are lower.
+- A node takes about 55 MiB more than with 0.7.0 at 3,000/s, and 120 MiB more among 31 nodes.
+- 31 healthy nodes changed their view in every run of both builds. The reasons were not recorded.
