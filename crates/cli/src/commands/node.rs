@@ -15,7 +15,8 @@ use nuvale_node::{EnclaveSource, MismatchError, NodeExit, NodeOptions, NodeSetti
 use nuvale_storage::{ArchiveFault, StorageError, build_runtime_with_blocking_thread};
 use nuvale_testkit::faults::FaultyReplica;
 use nuvale_types::NodeId;
-use rustix::process::{WaitOptions, wait};
+use rustix::fs::Mode;
+use rustix::process::{WaitOptions, umask, wait};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::exit::{ClassifyError, UsageError};
@@ -85,6 +86,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    // Payloads stay private also where a library creates the file, such as in an archive's directory.
+    umask(Mode::RWXG | Mode::RWXO);
     crate::stderr::start_writer_thread()?;
     let options = match load_options(arguments) {
         // A supervisor does not restart a node after a usage error.

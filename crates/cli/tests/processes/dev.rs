@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -81,6 +82,20 @@ async fn dev_outlives_a_node_and_leaves_no_process_after_any_signal() {
         assert_eq!(Outcome::collect(dev).await.exit_code, expected_exit_code);
         cluster.wait_until_no_process_is_left().await;
     }
+}
+
+#[tokio::test]
+async fn only_its_user_can_read_the_segments_of_a_node() {
+    let cluster = DevCluster::prepare().await;
+    let mut dev = cluster.start().await;
+    cluster.append_entry().await;
+    let segment = cluster.directory.path().join("state/0/data/log/0000000000.segment");
+    assert_eq!(segment.metadata().unwrap().permissions().mode() & 0o077, 0);
+    let node_id = find_processes(cluster.directory.path(), " node --cluster-dir")[0];
+    let status = fs::read_to_string(format!("/proc/{}/status", node_id.as_raw_nonzero())).unwrap();
+    assert!(status.contains("Umask:\t0077"), "{status}");
+    dev.kill().await.unwrap();
+    cluster.wait_until_no_process_is_left().await;
 }
 
 #[tokio::test]
