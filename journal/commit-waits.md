@@ -118,9 +118,48 @@ One series lost its nodes' traces, which exceeded the limit for results.
 
 ## Result
 
-[The manual](../docs/reference/performance.md#separate-machines) has the last series, of 23c70913 with both changes. The median ratio of its p50 to that of 0.7.0 in the same round was 0.73 and 0.77 at 3,000/s,
+[The manual](../docs/reference/performance.md#separate-machines) has the three rounds of 23c70913, with both changes. The median ratio of its p50 to that of 0.7.0 in the same round was 0.73 and 0.77 at 3,000/s,
 0.75 at the peak on a LAN, and **1.28 at the peak across sites**. At the peak, its p99 was higher in both clusters, and its p50 was 1.4 and 2.5 times that of `enclave-only`, and 1.08 and 0.98 times that of `--max-faulty 1`.
 So both targets are still missed. On loaded hosts the fifth vote, and not the echo, is the difference: it must come from a slower machine than the fourth.
 
-Three rounds cannot tell whether the 1.28 is noise. Four earlier ratios across sites were 0.66 to 0.83, without the two changes. Those add packets, and a slot of 400 ms does not show
+Three rounds cannot tell whether the 1.28 is noise, so twelve follow below. Four earlier ratios across sites were 0.66 to 0.83, without the two changes. Those add packets, and a slot of 400 ms does not show
 what a host withholds after seconds of more load. They were also measured only alone. Runs of 10 s with and without them, on loaded hosts, would decide it.
+
+## The peak, in twelve rounds
+
+The question for separate machines: is that higher p99, and the 1.28, noise, a result of the two interval changes (9ba96191, 0374eb18), or older?
+
+Two clusters, each of seven nodes and six generator machines, ran twelve rounds side by side, with each order of three programs twice. A run had 3 s of warmup and 5 s at 150,000/s, on the machines' own disks.
+The hosts withheld a median of 1.4 to 1.6 of 8 cores, as before. 0.7.0 and ab03e22a, which precedes both changes, were release builds.
+
+**The third program was not the binary of the three rounds,** which had been deleted, and a new build did not finish in time. It was a build without LTO of 8dcf53fc, which has both changes,
+with a draft of "Bound the time of one key's reads on the shared threads". It lacks the later ranking of nodes (8f4c00dc). So its ratio to ab03e22a covers every commit between them and the build profile.
+
+| Program: median (worst), in ms | LAN, p50 | p99 | Sites, p50 | p99 |
+|---|---|---|---|---|
+| 0.7.0 | 38.9 (60.4) | 136 (318) | 43.8 (66.2) | 134 (239) |
+| ab03e22a | 35.3 (51.1) | 114 (237) | 39.5 (69.2) | 94 (186) |
+| 8dcf53fc | 27.9 (40.6) | 89 (306) | 39.3 (77.0) | 123 (369) |
+
+No append failed or was refused, and the generators found no invalid receipt, fork or stale read. No view changed in a measured phase. One changed in a warmup of 0.7.0 on the LAN, and one in a warmup of ab03e22a across sites.
+
+| Ratio within a round | Median | 95% interval of the geometric mean | Rounds 1 to 12 |
+|---|---|---|---|
+| LAN, p50: ab03e22a / 0.7.0 | 0.99 | 0.80 to 1.07 | 0.97 1.01 1.03 1.11 1.06 0.75 0.71 1.27 0.61 0.79 1.19 0.85 |
+| LAN, p99: ab03e22a / 0.7.0 | 0.86 | 0.77 to 1.28 | 1.21 1.65 0.87 1.54 0.76 1.26 0.78 1.93 0.86 0.74 0.54 0.66 |
+| LAN, p50: 8dcf53fc / 0.7.0 | 0.74 | 0.65 to 0.92 | 0.75 0.71 1.12 1.21 0.63 0.74 0.77 1.01 0.58 0.49 0.91 0.67 |
+| LAN, p99: 8dcf53fc / 0.7.0 | 0.76 | 0.57 to 1.05 | 0.71 0.74 1.12 1.92 0.37 0.53 0.85 1.36 0.54 0.43 0.96 0.79 |
+| LAN, p50: 8dcf53fc / ab03e22a | 0.80 | 0.73 to 0.96 | 0.77 0.70 1.08 1.10 0.59 0.99 1.08 0.80 0.95 0.63 0.76 0.79 |
+| LAN, p99: 8dcf53fc / ab03e22a | 0.67 | 0.57 to 1.06 | 0.59 0.45 1.30 1.25 0.49 0.42 1.09 0.70 0.63 0.58 1.80 1.19 |
+| Sites, p50: ab03e22a / 0.7.0 | 0.90 | 0.78 to 1.13 | 0.80 0.68 1.35 0.84 1.02 0.56 1.00 1.51 0.80 1.36 0.84 0.95 |
+| Sites, p99: ab03e22a / 0.7.0 | 0.79 | 0.61 to 1.12 | 0.97 0.53 0.68 0.89 1.07 0.50 1.16 2.13 0.56 1.48 0.68 0.45 |
+| Sites, p50: 8dcf53fc / 0.7.0 | 0.93 | 0.75 to 1.07 | 0.50 0.69 0.76 1.13 0.70 1.16 1.02 0.84 1.21 0.80 1.28 1.03 |
+| Sites, p99: 8dcf53fc / 0.7.0 | 1.05 | 0.79 to 1.63 | 0.76 0.60 0.46 1.97 0.97 1.26 1.18 1.02 0.90 1.08 3.44 2.26 |
+| Sites, p50: 8dcf53fc / ab03e22a | 1.01 | 0.72 to 1.27 | 0.63 1.01 0.57 1.34 0.69 2.07 1.02 0.55 1.51 0.59 1.53 1.09 |
+| Sites, p99: 8dcf53fc / ab03e22a | 1.08 | 0.84 to 2.25 | 0.79 1.13 0.68 2.21 0.91 2.53 1.02 0.48 1.62 0.73 5.04 5.06 |
+
+- **On the LAN, the higher p99 was most likely noise.** It was below that of 0.7.0 in nine rounds, and the p50 is lower than that of both older programs.
+- **The 1.28 across sites did not recur,** and lies outside the interval of 0.75 to 1.07. No gain is shown there either.
+- **Nothing points to an older cause.** The median p99 of ab03e22a was below that of 0.7.0 in both clusters.
+- **The p99 across sites stays open.** Its median ratios are 1.05 and 1.08, but the intervals reach 1.6 and 2.3. The two worst runs of that cluster, 265 and 369 ms, were those of 8dcf53fc in the last two rounds,
+  at five times the p99 of ab03e22a. I did not trace them. One build that switches only the two intervals, in turns of a few seconds, would separate them from the hosts' changes in speed.
