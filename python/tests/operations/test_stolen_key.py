@@ -78,7 +78,9 @@ def test_a_member_keeps_its_id_and_streams_after_a_theft(cluster: LocalCluster) 
 
     wait_for_record(cluster, 3, event="epoch_started", epoch=3, operator_ids=[0, 1, 2])
     records = list(map(json.loads, run_step(cluster, 6).splitlines()))
-    read = next(record for record in records if record["event"] == "read")
+    # The log's interval can end between the query of the stream's head and the read of its entries.
+    reads = [record for record in records if record["event"] == "read"]
+    read = min(reads, key=lambda record: record["from_position"])
     assert (read["address"], read["from_position"]) == ("127.0.0.1", 1)
     assert read["entry_count"] >= 3
     run_step(cluster, 7)
