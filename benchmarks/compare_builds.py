@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import os
 import re
 import shutil
 import statistics
@@ -28,8 +29,11 @@ class Variant:
     name: str
     executable: str
     init_options: list[str] = field(default_factory=list)
+    bench_options: list[str] = field(default_factory=list)
     node_settings: str = ""
     stopped_nodes: list[int] = field(default_factory=list)
+    environment: dict[str, str] = field(default_factory=dict)
+    is_traced: bool = False
 
 
 @dataclass
@@ -119,9 +123,14 @@ def execute_run(plan: Plan, run: Run, options: argparse.Namespace) -> None:
         shutil.copytree(options.ledger_dir / run.variant.name, directory, dirs_exist_ok=True)
         log = resources.enter_context((options.output_dir / f"{run.get_name()}.log").open("a"))
 
-        def start_command(*arguments: str) -> subprocess.Popen[bytes]:
+        def start_command(name: str, *arguments: str) -> subprocess.Popen[bytes]:
+            environment = os.environ | run.variant.environment
+            if run.variant.is_traced:
+                trace_path = options.output_dir / f"{run.get_name()}.{name}.trace"
+                environment["NUVALE_TRACE_FILE"] = str(trace_path)
             command = [run.variant.executable, *arguments, f"--cluster-dir={directory}"]
-            process = resources.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
+            process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+            resources.enter_context(process)
             resources.callback(process.kill)
             return process
 
@@ -136,10 +145,11 @@ def execute_run(plan: Plan, run: Run, options: argparse.Namespace) -> None:
             and node_id not in run.variant.stopped_nodes
         ]
         for node_id in node_ids:
-            start_command("node", f"--node={node_id}")
+            start_command(f"node-{node_id}", "node", f"--node={node_id}")
         time.sleep(compute_delay_s(run.start_s + plan.start_s / 3))
         generators = [
             start_command(
+                f"generator-{index}",
                 "bench",
                 f"--workload={run.workload.path}",
                 f"--rate-scale={run.workload.rate_scale}",
@@ -147,6 +157,7 @@ def execute_run(plan: Plan, run: Run, options: argparse.Namespace) -> None:
                 f"--instance-count={len(plan.generator_hosts)}",
                 f"--start-at={options.start_at + run.start_s + plan.start_s}",
                 f"--json={options.output_dir / run.get_name()}.{index}.json",
+                *run.variant.bench_options,
             )
             for index, host in enumerate(plan.generator_hosts)
             if host == options.host

@@ -7,16 +7,18 @@ import json
 import os
 import random
 import re
+import signal
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-WORKLOADS = Path(__file__).resolve().parent.parent / "workloads"
+BENCHMARKS = Path(__file__).resolve().parent
+WORKLOADS = BENCHMARKS.parent / "workloads"
 PEAK_RATE = 150_000
 WARMUP_S = 2
 FAULT_AT_S = 3
@@ -42,6 +44,16 @@ BEHAVIORS = [
 MAX_CURRENT_LAG = 30_000
 
 
+def starve_process(process_id: int) -> None:
+    command = ["taskset", "--all-tasks", "--cpu-list", "--pid", "0", str(process_id)]
+    subprocess.run(command, capture_output=True, check=True)
+
+
+def limit_disk(process_id: int) -> None:
+    """See `slow_disk.c`."""
+    os.kill(process_id, signal.SIGUSR2)
+
+
 @dataclass(frozen=True)
 class Scenario:
     """`step` is a step of a fault schedule without its time. It is undone after `outage_s`."""
@@ -53,8 +65,9 @@ class Scenario:
     # The seconds and the rate of each phase after the warmup. By default, the peak.
     phases: tuple[tuple[int, int], ...] = ()
     node_count: int = 7
-    # These nodes share one core, by their offsets from the leader.
-    starved_offsets: tuple[int, ...] = ()
+    # Applied to the processes of the nodes at `offsets` from the leader.
+    slow_process: Callable[[int], None] | None = None
+    offsets: tuple[int, ...] = ()
 
     def get_setup_s(self) -> int:
         """The time to open the workload's 400 or 4,000 streams."""
@@ -89,7 +102,8 @@ for role, nodes, offsets in ("followers", FOLLOWERS, (3, 4)), ("leaders", LEADER
         f"{role}:kill": Scenario(f'action = "kill", {nodes}'),
         f"{role}:pause": Scenario(f'action = "pause", {nodes}'),
         f"{role}:restart": Scenario(f'action = "kill", {nodes}', duration_s=8, outage_s=1),
-        f"{role}:starve": Scenario(starved_offsets=offsets),
+        f"{role}:starve": Scenario(slow_process=starve_process, offsets=offsets),
+        f"{role}:slow-disk": Scenario(duration_s=9, slow_process=limit_disk, offsets=offsets),
     } | {
         f"{role}:{name}": Scenario(f'action = "behavior", behavior = "{name}", {nodes}')
         for name in BEHAVIORS
@@ -97,14 +111,22 @@ for role, nodes, offsets in ("followers", FOLLOWERS, (3, 4)), ("leaders", LEADER
 
 
 @contextlib.contextmanager
-def run_cluster(executable: str, directory: Path, node_count: int) -> Iterator[None]:
+def run_cluster(executable: str, directory: Path, scenario: Scenario) -> Iterator[None]:
+    environment = os.environ.copy()
+    if scenario.slow_process is limit_disk:
+        library = environment["LD_PRELOAD"] = str(directory.with_name("slow_disk.so"))
+        subprocess.run(
+            ["cc", "-shared", "-fPIC", "-o", library, BENCHMARKS / "slow_disk.c"], check=True
+        )
     options = [
-        f"--nodes={node_count}",
+        f"--nodes={scenario.node_count}",
         f"--base-port={random.randrange(10_000, 30_000, 500)}",
         "--test-ledger",
     ]
     command = [executable, "dev", f"--cluster-dir={directory}", *options]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, env=environment
+    ) as process:
         try:
             if not any(line.strip() == b"ready" for line in process.stdout or ()):
                 sys.exit("`nuvale dev` exited before it was ready")
@@ -127,18 +149,13 @@ def read_status(executable: str, directory: Path) -> dict[str, Any]:
     return status
 
 
-def starve_nodes(executable: str, directory: Path, offsets: tuple[int, ...]) -> None:
+def find_process_ids(executable: str, directory: Path, offsets: tuple[int, ...]) -> list[int]:
     status = read_status(executable, directory)
     node_ids = [(status["leader_id"] + offset) % len(status["nodes"]) for offset in offsets]
     pattern = (
         f" node --cluster-dir {re.escape(str(directory))} --node ({'|'.join(map(str, node_ids))})$"
     )
-    for process_id in subprocess.check_output(["pgrep", "-f", pattern], text=True).split():
-        subprocess.run(
-            ["taskset", "--all-tasks", "--cpu-list", "--pid", "0", process_id],
-            capture_output=True,
-            check=True,
-        )
+    return list(map(int, subprocess.check_output(["pgrep", "-f", pattern]).split()))
 
 
 def measure_catch_up(executable: str, directory: Path, bench: subprocess.Popen[bytes]) -> str:
@@ -168,7 +185,7 @@ def measure_scenario(arguments: argparse.Namespace, scenario: Scenario, director
         if scenario.step
         else "steps = []"
     )
-    with run_cluster(executable, cluster, scenario.node_count):
+    with run_cluster(executable, cluster, scenario):
         start_at = int(time.time()) + 1 + scenario.get_setup_s()
         options = [
             f"--workload={workload}",
@@ -185,8 +202,9 @@ def measure_scenario(arguments: argparse.Namespace, scenario: Scenario, director
             [executable, "bench", f"--cluster-dir={cluster}", *options], stdout=subprocess.DEVNULL
         ) as bench:
             time.sleep(start_at + FAULT_AT_S + scenario.outage_s - time.time())
-            if scenario.starved_offsets:
-                starve_nodes(executable, cluster, scenario.starved_offsets)
+            if scenario.slow_process:
+                for process_id in find_process_ids(executable, cluster, scenario.offsets):
+                    scenario.slow_process(process_id)
             if scenario.outage_s:
                 fields.append(f"current_after_s {measure_catch_up(executable, cluster, bench)}")
         if bench.returncode:

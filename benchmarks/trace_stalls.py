@@ -130,8 +130,8 @@ def trace_machine(directory: Path, seconds: range, metrics_url: str = "") -> Ser
     return series | {name: values for name, values in counters.items() if "." not in name}
 
 
-def plan_seconds(duration_s: int) -> range:
-    start_s = int(time.time()) + SETUP_S
+def plan_seconds(duration_s: int, setup_s: int = SETUP_S) -> range:
+    start_s = int(time.time()) + setup_s
     return range(start_s, start_s + WARMUP_S + duration_s)
 
 
@@ -146,8 +146,8 @@ def trace_writers(arguments: argparse.Namespace, directory: Path) -> Series:
 
 
 @contextlib.contextmanager
-def run_cluster(arguments: argparse.Namespace, cluster: Path) -> Iterator[None]:
-    """Runs `nuvale dev`, and then prints its most frequent warnings."""
+def run_cluster(arguments: argparse.Namespace, cluster: Path) -> Iterator[int]:
+    """Runs `nuvale dev`, yields its process ID, and then prints its most frequent warnings."""
     command = [arguments.executable, "dev", f"--cluster-dir={cluster}", *arguments.dev_option]
     command.append(f"--base-port={random.randrange(10_000, 30_000, 500)}")
     with tempfile.TemporaryFile("w+") as log:
@@ -155,7 +155,7 @@ def run_cluster(arguments: argparse.Namespace, cluster: Path) -> Iterator[None]:
             try:
                 if not any(line.strip() == b"ready" for line in process.stdout or ()):
                     sys.exit("`nuvale dev` exited before it was ready")
-                yield
+                yield process.pid
             finally:
                 process.terminate()
         log.seek(0)

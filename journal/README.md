@@ -19,20 +19,28 @@ Each design record has the problem, every option that was tried with its numbers
 - [The enclave's executable](enclave-executable.md)
 - [What faulty nodes can make the others log and wait for](faulty-load.md)
 - [Catching up](catch-up.md)
+- [Bulk transfers without a rate](bulk-transfers.md)
 - [Large clusters](large-clusters.md)
 - [Roles in large clusters](large-cluster-roles.md)
 - [Tails of large clusters](large-cluster-tails.md)
-- [Limiting nominations](nominations.md)
+- [Where the time goes in large clusters](large-cluster-time.md)
+- [Faulty nodes with roles](faulty-role-holders.md)
+- [Nominations, and why they were removed](nominations.md)
 
 ## Speed of appends
 
+- [Where the time of an append goes](time-breakdown.md)
+- [Starved machines and the slowest appends](starved-machines.md)
 - [Baseline](baseline.md)
+- [Figures of earlier releases](earlier-figures.md)
 - [Latency at the peak on one machine](latency.md)
 - [Throughput and overload on one machine](throughput.md)
 - [Data path](data-path.md)
 - [The append path on event loops](event-loops.md)
 - [The processor time of an append](append-budget.md)
+- [4,000 connections: where the time goes](connections-budget.md)
 - [The writes of a vote](vote-writes.md)
+- [The fixed cost of a block](block-cost.md)
 - [The transport of appends](append-transport.md)
 - [The cost of signature verification](signatures.md)
 - [Hashing two messages at a time](hashing.md)
@@ -43,6 +51,7 @@ Each design record has the problem, every option that was tried with its numbers
 - [Three connections to each peer](peer-channels.md)
 - [Flow control in the client and the ingress](flow-control.md)
 - [Leaving a node that is slow or withholds batches](hedging.md)
+- [Why writers stayed on a faulty origin for seconds](faulty-origins.md)
 - [One budget for clients](client-budget.md)
 - [Draining the backlog of an outage](outage-recovery.md)
 - [What the fixes cost together](cost-of-fixes.md)
@@ -90,6 +99,8 @@ Each design record has the problem, every option that was tried with its numbers
 - [The index of recipients, keys and references](envelope-index.md)
 - [The peak with envelopes and followers](envelope-load.md)
 - [Idempotency keys](idempotency-keys.md)
+- [Overlapping keyed rounds](keyed-overlap.md)
+- [Pushed inbox pages](inbox-push.md)
 - [Printing a million receipts](command-line.md)
 - [Other languages, and the size of receipts](gateway.md)
 - [The Python SDK, and the gaps between the three clients](python-sdk.md)

@@ -213,3 +213,41 @@ The runs also showed two weaknesses, which are open:
   behind, and failed two unit tests. Two narrower conditions failed appends there. The writer needs to know the batch's origin.
 - **A leader that sent 10 ms late was not replaced in 26 s.** The likely cause, not confirmed: a node measures its distance only with its own
   batches, and this one's writers had left.
+
+## Three times the capacity
+
+`overload.toml` for 3 s on the quiet machine, with the ledger in memory, in this order and one run each. The other members offer 17%. Stages are means in ms.
+
+| Offered, and design | Others, p50 / p99 in ms | The busiest commits | Batch | Order | Log write | Certify | Cores busy; waiting |
+|---|---|---|---|---|---|---|---|
+| 300,000/s, no overload | 9 / 27 | All | 0.2 | 3.5 | 1.4 | 2.7 | 23; 8 |
+| 450,000/s, no overload | 18 / 75 | All | 1.0 | 5.7 | 5.2 | 8.2 | 24; 11 |
+| 1,200,000/s | 65 / 250 | 429,000/s | 3.9 | 9.0 | 22.9 | 29.6 | 25; 16 |
+| Submissions of 64 KiB, and half of the busiest member's credit | 18 / 37 | 425,000/s | 4.1 | 6.6 | 2.7 | 5.1 | 25; 14 |
+| The same with a quarter | 14 / 27 | 216,000/s | 4.2 | 5.2 | 1.4 | 3.3 | 24; 12 |
+| Submissions of 64 KiB alone | 26 / 48 | 600,000/s | 3.3 | 9.4 | 3.0 | 6.5 | 26; 17 |
+
+The limit is the 27 ms without overload. Beyond it, the small members wait in the logs' queues, behind the 5 MB that the busiest member may have in flight. The last three rows meet 50 ms, but prove nothing:
+the third run was the first to touch that memory, which is slow on these machines, and its writes show it. No alternating run followed, so neither change is kept. Both have a cost: a smaller credit halves one member's rate between
+sites, and shorter submissions need four times the signatures from an HSM. A credit that follows the commit latency would avoid the first, and was not built.
+
+**Recovery.** A writer kept half a timeout of commits, which takes 7 s to drain beside 150,000/s. A fifth was tried. That alone gained nothing on the quiet machine: by the time of the first verdict, the queue
+already held more than a timeout, and appends failed for 4 s after the overload. So the queue also stopped growing at 7.5 s of commits, after 2 s of backlog. Against scripted nodes, a threefold overload then drained in under 2.5 s, with no timeout.
+
+That is not confirmed at full size. On the busy machine at a real-time priority, refusals ended 5 s after the overload, in one run with a stall of 1 s, which postpones the verdict as an outage does.
+Simulated on `measured` at 600,000/s, p99 was back after 5 s in one seed of three. In the others the median was back after 3 s, and over 1% of the entries waited for up to 5.6 s until the load ended.
+The earlier code failed appends for 4 s after the overload in two of those seeds, as this one does for 2 to 4 s. Both failed appends of the second member in seed 1.
+
+**What stands in the way.** A trace of the slowest writer showed no stall. It had accepted its whole load for the overload's last seconds, so it had lost its limit. The likely cause is that a gap of 1 s between commits
+counts as an outage, which clears the limit for 5 s, and leader changes make such gaps. The next step is to keep a limit that is already set. It was not built.
+
+**Both changes were removed**, because each rejects entries that commit in time without it. Commits becae695 and f2792d55 have them. The table counts the rejections of one writer with 50 entries/s and a timeout of 10 s,
+against scripted nodes. No accepted entry timed out in any cell.
+
+| Nodes | **Half** | A fifth | Half, and the growth limit | Both |
+|---|---|---|---|---|
+| A commit latency of 0.9, 1.2, 1.6, 1.9 s for 40 s, at any rate | 0, 0, 0, 0 | 0, 19, 59, 123 | 0, 0, 0, 0 | 0, 19, 59, 123 |
+| A tenth of the offered rate for 3, 4, 5, 6, 8 s | 0, 0, 0, 0, 81 | 0, 0, 0, 0, 81 | 0, 21, 71, 121, 221 | 0, 21, 71, 121, 221 |
+
+A queue of 2 s leaves no margin above a latency of nearly 2 s. After 2 s of backlog, a writer cannot tell a slowdown from an overload.
+The removal has a cost: after the scripted threefold overload of 12 s, 87 of its 600 entries time out, and none did with both changes.

@@ -80,4 +80,4 @@ Simulated, with all nodes down from second 4 to 9. Each cell has seeds 1 and 5. 
 
 [outage-recovery.md](outage-recovery.md#stragglers) has the remaining failures.
 
-**Cost.** A lone writer on a cluster that always takes over 25 ms tries two other nodes every 30 s. In a large cluster, three faulty nodes can raise the limit of a process that uses no others, for that long.
+**Cost.** A lone writer on a cluster that always takes over 25 ms tries two other nodes every 30 s. In a large cluster, three faulty nodes can raise the limit of a process that uses no others, for that long, [up to 100 ms](faulty-role-holders.md).

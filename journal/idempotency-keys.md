@@ -30,7 +30,7 @@ The row `gateways=N` of `benchmarks/measure_envelopes.py`: N callers of one memb
 ## Open
 
 - An entry waits for the previous round before its own starts. The prototype signs a round on the entries that are in flight, and compares their keys locally.
-  Its runs had a lower load (90 against 150), which may explain its whole gain, so it is not adopted.
+  Its runs had a lower load (90 against 150), which may explain its whole gain, so it was not adopted. [A later design](keyed-overlap.md) was.
 - The lowered priority of the read threads was suspected of slowing lookups. Removing it [changed nothing](envelope-load.md) for the sender.
 
 ## An entry that was not sent

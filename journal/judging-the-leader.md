@@ -75,4 +75,4 @@ Leaders that send only timeouts still get the extended timeout after [a long out
 Two slow leaders in a row, on a quiet machine at the peak, one run each. With 400 ms of slow time the second is replaced after 0.86 s, and the first two seconds have a p99 of 152 and 18 ms.
 With 240 ms it is 0.60 s, and 138 and 16 ms. Both meet the target, so the limit that is less likely to blame an honest leader stays.
 
-Two leaders that run `repackage-batches` are replaced after 0.89 s, but p99 is 1,950, 1,319 and 342 ms in the first three seconds. The cause of that slow drain was not examined.
+Two leaders that run `repackage-batches` are replaced after 0.89 s, but p99 is 1,950, 1,319 and 342 ms in the first three seconds. [faulty-origins.md](faulty-origins.md) has the cause.

@@ -138,3 +138,20 @@ reductions are argued, not machine-checked. Apart from `select_base`, the model 
 `attachments.rs` has one honest node with ten blocks, a ring of five, and a power loss or an enclave restart between any two steps, with or without a torn
 write. It checks the two facts that the other models assume of every node. Seven weakened rules each break one. One of them, counting a block as attached
 from its request on, needs an enclave restart and no power loss.
+
+## The counter file's slots
+
+`counter_slots.rs` has both record sizes, a power loss that tears any copies of any write, and one slot or mirror that is destroyed after a completed write. In 7 writes (2,393,441 states) a start always finds the last released counter,
+or none after damage. Four weakened rules each break a property, including the earlier code that left a record in the slot of the other size.
+
+I first required every copy to be at most one counter behind. That fails: a torn write can leave an old copy beside a new one, and the next write then goes to the other slot.
+The old copy counts only if its neighbor, the other slot and the mirror are all destroyed before the write after that. This equals a restored disk, which R1 to R4 cover, so the property exempts a torn slot.
+
+A review found three limits of this model:
+
+- It has no secret, and ends at lost state, so it missed a bug. After a loss of both slots, a long mirror with the earlier secret and a higher write count hid the current mirror.
+  A start now compares the secret first. No slot with the earlier secret can remain, because a start draws a new secret only if it finds no intact slot.
+- It destroys nothing between a torn write and the next completed one. If a write tears the mirror, and both copies of the other slot are destroyed in that interval,
+  a start can find the previous counter. That too equals a restored disk.
+- Its first write after a start repeats the counter, while the code may advance it. With that change, a start still finds the last released counter in all executions of 5 writes.
+  The property about old copies then fails, because the counter skips values that were never released.

@@ -1,4 +1,4 @@
-# Limiting nominations
+# Nominations, and why they were removed
 
 ## Problem
 
@@ -24,9 +24,22 @@ A leader could also nominate itself, by a timeout for `n - 1` later views. That 
 
 My first tests passed without the change. A node with the distant timeout became the leader, and all nodes followed that timeout as its nomination of an honest node.
 
-## Open
+## What remained
 
 One accepted nomination still lets the faulty nodes end each honest leader's view for one rotation, as if they were adjacent in the order of the leaders. The backoff grows meanwhile,
 so 31 simulated nodes commit nothing for 102 s. 100 were not measured. Removing it needs a timeout that counts for no lower view.
 A node offers a proposed batch only while it has no other offer. A leader that names a batch in a distant block, and keeps other offers open, might so delay it for up to the pipeline's window. That was not tried.
 A restart or a new epoch resets a node's required time.
+
+## Removal
+
+Nominations had gained fewer handovers and [no latency](large-cluster-tails.md#result), so they are deleted. A follower again repeats its leader's timeout only for the current view, and nothing that a leader sends chooses its successor.
+
+| Option | Longest run of faulty leaders | Cost |
+|---|---|---|
+| Keep them | `n - 2` views: 102 s with 31 simulated nodes | |
+| Nominate at most `k` views ahead | With `f` faulty nodes spaced `k` apart, still `k` times `f` views. Not built | The best of only `k` nodes |
+| **Hand over to the next node in turn** | `f` views. The same simulation commits within 1 s with 16 and with 31 nodes | Three slow machines in a row take three handovers, not one |
+
+The comparison of a new leader with the fastest third went too, because two of three successors would fail it. One limit remains, of 1.5 times the median, which most successors meet.
+Leading can itself slow a node, so a slow leader keeps its view for a time that doubles with each recent view. Only the leader reads that time.

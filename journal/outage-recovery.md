@@ -81,4 +81,28 @@ A span that equals the previous round commits only what arrives. With 95 ms of d
 With the earlier span of 1 s, the wait was under 1.5 s after 7 s. That is one run each on a busy machine. Against scripted nodes with a latency of 450 ms, the backlog took 30 s instead of 3 s.
 
 Adding 250 ms to every round failed 286 appends of seed 1 above. Adding 500 ms once the backlog has lasted for 5 s failed 23 of seed 5 (commit "Lengthen the span once a backlog has lasted").
-Neither is kept, and the unchanged span was not simulated beside them. The issue is open: `known_issue_backlog_of_an_outage_drains_at_any_commit_latency`.
+Neither is kept, and the unchanged span was not simulated beside them.
+
+## A span from the shortest round
+
+All figures are simulated, with the outage test's load. A cell has the longest wait in s, or else the failed appends. The timeout is 10 s.
+
+| Design | Seed 1 | Seed 5 | Seed 11 |
+|---|---|---|---|
+| The previous round, which never drains on slow links | 7.9 | 8.0 | 8.8 |
+| Plus an eighth of the remaining time | 45 failed | 1,836 failed | 458 failed |
+| 1.25 times the previous round | 69 failed | 8.4 | 8 failed |
+| Or 1.5 times the shortest round | 71 failed | 9.2 | 8.5 |
+| The same with [two standbys](faulty-origins.md) | 9.9 | 9.5 | 8.2 |
+| Also, entries with under 4 s left are not held back | 8.6 | 9.2 | 8.3 |
+| Instead, the backoff restarts | 7.8 | 9.7 | 7.8 |
+| **Both** | 7.9 | 8.4 | 7.5 |
+
+A span that grows with the remaining time favors the writers that are ahead. One that multiplies the previous round grows without bound on a saturated cluster. The shortest round does neither.
+These runs let it age by 5% per round, which took 13 s to follow a tripled latency. It is now the shortest of the last four.
+
+**The thin margin was not the span's.** A trace of the slowest writers showed that they first sent 2 to 3 s after the nodes served. Each had tried two or three nodes that still refused, and waited out the outage's
+backoff of up to 1 s after each. The backoff now restarts once another client of the process has an answer. In seed 1, a writer came within 2.7 s of its deadline 38 times in place of 367.
+
+The final design ran on twelve seeds that no experiment had used, 101 to 112. No append failed. The longest wait was 6.6 to 8.0 s in eleven, and 9.9 s in seed 104, whose cluster was overloaded before the outage.
+Against scripted nodes, a backlog of 5 s drains within 20 s at latencies of 300 to 900 ms.

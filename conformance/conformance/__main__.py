@@ -3,6 +3,7 @@
 import argparse
 import json
 import sys
+import uuid
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
@@ -10,10 +11,13 @@ from .checker import check_record, fetch_final_ledger
 from .cli import Cli, CommandError
 from .documents import verify_file
 from .encoding import InvalidError
+from .interfaces import CommandLine, Gateway
 from .lists import describe_indexes
+from .operations import Identity
 from .record import read_record
 from .sampler import Sampler
 from .verifier import Verifier, load_verifier
+from .worker import Worker
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -32,8 +36,17 @@ def parse_arguments() -> argparse.Namespace:
     sample.add_argument("directory", type=Path, help="receives MEMBER.samples")
     sample.set_defaults(run=run_sample)
 
+    work = commands.add_parser("work", help="record one member's random payments and reads")
+    work.add_argument("--member", type=int, required=True)
+    work.add_argument("--recipient", type=int, action="append", required=True, help="two or more")
+    work.add_argument("--request-count", type=int, required=True)
+    work.add_argument("--timeout", default="10s", help="of each command")
+    work.add_argument("--gateway", nargs=2, metavar=("PORT", "TOKEN_FILE"), help="on loopback")
+    work.add_argument("directory", type=Path, help="receives a new *.operations file")
+    work.set_defaults(run=run_work)
+
     check = commands.add_parser("check", help="hold a record against the promises")
-    check.add_argument("directory", type=Path, help="has all *.history and *.samples files")
+    check.add_argument("directory", type=Path, help="has all recorded files")
     check.add_argument(
         "--outage",
         type=float,
@@ -65,6 +78,22 @@ def run_sample(arguments: argparse.Namespace, cli: Cli, verifier: Verifier) -> i
     sampler = Sampler(cli, arguments.member, list(verifier.epochs[0].get_enclave_keys()))
     output_path = arguments.directory / f"{arguments.member}.samples"
     sampler.record_operations(arguments.duration_s, output_path)
+    return 0
+
+
+def run_work(arguments: argparse.Namespace, cli: Cli, verifier: Verifier) -> int:
+    member_id, path = arguments.member, arguments.directory / f"{uuid.uuid4()}.operations"
+    client: CommandLine | Gateway
+    if arguments.gateway:
+        port, token_file = arguments.gateway
+        client, interface = Gateway(int(port), Path(token_file).read_text().strip()), "gateway"
+    else:
+        key, checkpoint_file = f"members/{member_id}.key", path.with_suffix(".checkpoint")
+        client, interface = CommandLine(cli, key, checkpoint_file, arguments.timeout), "cli"
+    keys = {it["id"]: it["key"] for it in verifier.epochs[0].configuration["members"]}
+    identity = Identity(member_id, keys[member_id], interface)
+    worker = Worker(identity, client.execute_request, arguments.recipient)
+    worker.record_operations(path, range(arguments.request_count))
     return 0
 
 

@@ -20,6 +20,9 @@ def check_certificates(
     lines = [copy.final_line for copy in ledger.copies.values()]
     for operations in record.samples:
         lines += [line for item in operations for line in item["output"] if "certificate" in line]
+    lines += [
+        line for it in record.operations for line in it.parse_lines() if "certificate" in line
+    ]
     encoded = set[bytes]().union(*(history.certificates for history in record.histories))
     lines += [{"certificate": decode_certificate(certificate)} for certificate in encoded]
     certificates = [line["certificate"] for line in lines]

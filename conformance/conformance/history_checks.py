@@ -38,8 +38,10 @@ def check_histories(record: Record, ledger: Ledger, findings: Findings) -> None:
         check_outages(history, record.outages, findings)
         for detail in history.forks:
             findings.add_violation("P2", f"a client saw a fork: {detail}")
-    for stream, positions in streams.items():
-        if stream[1] != 0 and len(forged := positions[~is_submitted[positions]]):
+    worker_member_ids = {operation.identity.member_id for operation in record.operations}
+    for (member_id, stream_id), positions in streams.items():
+        is_of_bench = stream_id != 0 and member_id not in worker_member_ids
+        if is_of_bench and len(forged := positions[~is_submitted[positions]]):
             findings.add_violation("no-forged-entry", f"no client sent position {forged[0]}")
 
 

@@ -16,6 +16,7 @@ from .envelopes import encode_stored_bytes
 from .history import Table
 from .merkle import build_levels, hash_entry
 from .payloads import identify_payloads
+from .verifier import parse_time
 
 AUDITOR_KEY = "auditor.key"
 CHUNK_HEIGHT = 16
@@ -59,6 +60,10 @@ class Ledger:
     """The payloads of stream 0, which `nuvale bench` never uses, by position."""
     enveloped_entries: list[EnvelopedEntry]
     copies: dict[int, NodeCopy]
+    recorded_leaves: dict[int, Json]
+    """The configuration records, and the entries that are not of `nuvale bench`, by position."""
+    block_times_ms: dict[int, int]
+    """The block times of those entries."""
 
     def group_positions_by_stream(self) -> dict[tuple[int, int], Table]:
         positions = np.flatnonzero(self.leaves["member_id"] != CONFIGURATION_MEMBER_ID)
@@ -95,13 +100,26 @@ def download_ledger(
         lines = cli.fetch_lines(AUDITOR_KEY, "evidence", "--node", node_id)
         differing = [chunk.start for chunk in chunks if node_id in chunk.differing_node_ids]
         copies[node_id] = NodeCopy(final_line, list(map(orjson.loads, lines)), differing)
+    recorded_leaves = {leaf["position"]: leaf for it in chunks for leaf in it.recorded_leaves}
     return Ledger(
         np.concatenate([np.empty(0, LEAF), *(chunk.leaves for chunk in chunks)]),
         levels[:-1] + build_levels(levels[-1]),
         {position: payload for chunk in chunks for position, payload in chunk.sampled_payloads},
         [entry for chunk in chunks for entry in chunk.enveloped_entries],
         copies,
+        recorded_leaves,
+        download_block_times(cli, recorded_leaves),
     )
+
+
+def download_block_times(cli: Cli, leaves: dict[int, Json]) -> dict[int, int]:
+    times_ms = {}
+    for member_id in {leaf["member_id"] for leaf in leaves.values() if "member_id" in leaf}:
+        options = "--member", member_id, "--timeout", READ_TIMEOUT
+        for row in map(orjson.loads, cli.fetch_lines(AUDITOR_KEY, "export", *options)):
+            if row["position"] in leaves:
+                times_ms[row["position"]] = parse_time(row["recorded_at"])
+    return times_ms
 
 
 @dataclass
@@ -111,6 +129,7 @@ class Chunk:
     levels: list[bytes]
     sampled_payloads: list[tuple[int, bytes]]
     enveloped_entries: list[EnvelopedEntry]
+    recorded_leaves: list[Json]
     differing_node_ids: list[int]
 
 
@@ -163,6 +182,6 @@ def parse_chunk(ledger_id: str, start: int, lines: list[bytes]) -> Chunk:
     for index in range(0, len(leaves), PAYLOADS_PER_PASS):
         part = slice(index, index + PAYLOADS_PER_PASS)
         leaves["counter"][part], leaves["is_generated"][part] = identify_payloads(payloads[part])
-    return Chunk(
-        start, leaves, build_levels(b"".join(hashes)), sampled_payloads, enveloped_entries, []
-    )
+    recorded = [orjson.loads(lines[index]) for index in np.flatnonzero(~leaves["is_generated"])]
+    levels = build_levels(b"".join(hashes))
+    return Chunk(start, leaves, levels, sampled_payloads, enveloped_entries, recorded, [])

@@ -8,6 +8,7 @@ import orjson
 
 from .encoding import Json
 from .history import History, read_history
+from .operations import Operation, read_operations
 
 MAX_EXAMPLES = 5
 
@@ -17,6 +18,8 @@ class Record:
     histories: list[History]
     samples: list[list[Json]]
     """The operations of each `Sampler`, in order."""
+    operations: list[Operation]
+    """Those of all instances of `Worker`."""
     outages: list[tuple[float, float]] = field(default_factory=list)
     """Intervals of Unix time in which no quorum of nodes could communicate."""
     broken_node_ids: set[int] = field(default_factory=set)
@@ -32,6 +35,7 @@ def read_record(directory: Path) -> Record:
             [orjson.loads(line) for line in path.read_bytes().splitlines()]
             for path in sorted(directory.glob("*.samples"))
         ],
+        [item for path in sorted(directory.glob("*.operations")) for item in read_operations(path)],
     )
 
 

@@ -96,7 +96,7 @@ impl Client {
             false => client.read_inbox(member_id, from, TimeRange { since, until }),
         };
         let source = match member_id {
-            Some(member_id) => PageSource::Selection(build_reader(MemberId(member_id))),
+            Some(member_id) => PageSource::Selection(build_reader(MemberId(member_id)).into()),
             None => PageSource::Unresolved(Box::new(build_reader)),
         };
         SelectedReceipts::new(self.client.get()?.clone(), source)
@@ -110,7 +110,7 @@ impl Client {
     ) -> PyResult<SelectedReceipts> {
         let client = self.client.get()?;
         let reader = client.find_by_reference(reference, TimeRange { since, until });
-        SelectedReceipts::new(client.clone(), PageSource::Selection(reader))
+        SelectedReceipts::new(client.clone(), PageSource::Selection(reader.into()))
     }
 
     fn read_statement(

@@ -48,7 +48,7 @@ pub async fn append_keyed_entries(
 pub enum PageSource {
     /// Builds the reader, given the client's member ID.
     Unresolved(Box<dyn Fn(MemberId) -> SelectionReader + Send>),
-    Selection(SelectionReader),
+    Selection(Box<SelectionReader>),
     Statement(Box<StatementReader>),
 }
 
@@ -93,7 +93,7 @@ impl Pages {
             let page = match &mut *source {
                 PageSource::Unresolved(build_reader) => {
                     let member_id = self.client.get_member_id().await?;
-                    *source = PageSource::Selection(build_reader(member_id));
+                    *source = PageSource::Selection(build_reader(member_id).into());
                     continue;
                 }
                 PageSource::Selection(reader) => reader.next_page(u64::MAX).await?,

@@ -12,6 +12,7 @@ pub mod sockets;
 #[cfg(target_os = "linux")]
 pub mod timer;
 pub mod tls;
+pub mod trace;
 pub mod turn_pacer;
 
 pub use convert::{decode_hashes, encode_hashes};

@@ -65,7 +65,7 @@ impl PreciseTimer {
         Ok(Self { expirations, armed_deadline: None })
     }
 
-    /// Returns at or after `deadline`, and always yields to the runtime's other tasks. After a
+    /// Returns at or after `deadline`, and yields to the runtime's other tasks if it has already passed. After a
     /// cancelled call, one with a later `deadline` makes no system call until the earlier one.
     pub async fn sleep_until(&mut self, deadline: Instant) {
         let mut remaining = deadline.saturating_duration_since(Instant::now());
@@ -77,10 +77,7 @@ impl PreciseTimer {
                 arm_descriptor(&self.expirations, remaining);
                 self.armed_deadline = Some(deadline);
             }
-            // The count has 8 bytes. After a short read, Tokio waits without trying another read.
-            let length =
-                self.expirations.read(&mut [0; 16]).await.expect("the descriptor is valid");
-            debug_assert_eq!(length, 8);
+            self.expirations.read_u64().await.expect("the descriptor is valid");
             self.armed_deadline = None;
             remaining = deadline.saturating_duration_since(Instant::now());
         }
@@ -99,7 +96,9 @@ mod tests {
     async fn a_cancelled_call_neither_delays_nor_shortens_the_next() {
         let mut timer = PreciseTimer::new().unwrap();
         for cancelled_duration in [Duration::from_secs(86_400), Duration::from_millis(2)] {
-            assert_eq!(timer.sleep_until(Instant::now() + cancelled_duration).now_or_never(), None);
+            let cancelled_deadline = Instant::now() + cancelled_duration;
+            let is_pending = timer.sleep_until(cancelled_deadline).now_or_never().is_none();
+            assert!(is_pending || Instant::now() >= cancelled_deadline);
             let deadline = Instant::now() + Duration::from_millis(20);
             timer.sleep_until(deadline).await;
             assert!(Instant::now() >= deadline);

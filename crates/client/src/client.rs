@@ -13,6 +13,7 @@ use crate::checkpoints::Checkpoints;
 use crate::clock::read_time;
 use crate::confirmation_state::ConfirmationState;
 use crate::connection::{ConnectionPool, Rpc, SilenceTimer};
+use crate::read_lanes::ReadLanes;
 use crate::{Cluster, Error, Fork, NodeError, Signer};
 
 #[derive(Clone, Debug)]
@@ -57,6 +58,7 @@ pub(crate) struct ClientState {
     /// Whether a background task is proving the checkpoints consistent.
     pub is_linking: AtomicBool,
     pub router: Router,
+    pub read_lanes: ReadLanes,
     pub confirmation: Mutex<ConfirmationState>,
     epoch_search_times: Mutex<BTreeMap<NodeId, Instant>>,
 }
@@ -97,6 +99,7 @@ impl Client {
             connections: ConnectionPool::default(),
             checkpoints: Mutex::new(Checkpoints::new(checkpoint)),
             is_linking: AtomicBool::new(false),
+            read_lanes: ReadLanes::default(),
             confirmation: Mutex::default(),
             epoch_search_times: Mutex::default(),
         }))

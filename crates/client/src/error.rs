@@ -4,7 +4,7 @@ use std::error::Error as _;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nuvale_flow::{Failure, Refusal};
+use nuvale_flow::{Failure, Refusal, RefusalReason};
 use nuvale_types::{BlockTime, EnvelopeError, Epoch, MemberId, NodeId, Position, VerifyError};
 use tonic::{Code, Status};
 
@@ -24,7 +24,7 @@ pub enum NodeError {
     #[error("{0}")]
     Refused(String),
     #[error("the response failed verification: {0}")]
-    Invalid(#[from] VerifyError),
+    Invalid(VerifyError),
     #[error(transparent)]
     Fork(#[from] Arc<Fork>),
 }
@@ -35,9 +35,17 @@ impl NodeError {
     }
 
     pub(crate) fn from_refusal(refusal: &Refusal) -> Self {
-        let (name, detail) = (refusal.reason.get_name(), Self::sanitize_detail(&refusal.detail));
-        let variant = if refusal.reason.is_permanent() { Self::Refused } else { Self::Unavailable };
-        variant(format!("REFUSAL_REASON_{name} ({detail})"))
+        let (reason, detail) = (refusal.reason, Self::sanitize_detail(&refusal.detail));
+        let variant = if reason.is_permanent() { Self::Refused } else { Self::Unavailable };
+        let cause = match reason {
+            RefusalReason::Invalid => "the submission is invalid",
+            RefusalReason::SequenceUsed => "the submission's sequence number is already committed",
+            RefusalReason::OutOfOrder => "the submission does not continue the node's stream head",
+            RefusalReason::Overloaded => "the member is over its share of the node's capacity",
+            RefusalReason::Retry => "the node has discarded the submission",
+            RefusalReason::TooManyStreams => "the member has max_streams_per_member streams",
+        };
+        variant(if detail.is_empty() { cause.into() } else { format!("{cause}: {detail}") })
     }
 
     /// Nodes of every version, and a refused handshake, use these words.
@@ -62,6 +70,13 @@ impl NodeError {
     pub(crate) fn sanitize_detail(detail: &str) -> String {
         let characters = detail.chars().filter(|character| !character.is_control());
         characters.take(Self::MAX_DETAIL_CHARACTERS).collect()
+    }
+}
+
+/// `#[from]` would also make the cause the error's source, so a report would print it twice.
+impl From<VerifyError> for NodeError {
+    fn from(error: VerifyError) -> Self {
+        Self::Invalid(error)
     }
 }
 
@@ -161,10 +176,16 @@ pub enum AppendError {
     /// This writer has not appended the entry and never will. If the append repeats one whose
     /// outcome was unknown, that earlier one may still be committed.
     #[error("rejected: {0}")]
-    Rejected(#[from] Rejection),
+    Rejected(Rejection),
     /// The entry has left the client, or may repeat one that has. It may be committed, now or later, at most once.
     #[error("outcome unknown: {0}")]
     Unknown(Error),
+}
+
+impl From<Rejection> for AppendError {
+    fn from(rejection: Rejection) -> Self {
+        Self::Rejected(rejection)
+    }
 }
 
 #[derive(Clone, Debug, thiserror::Error)]

@@ -45,6 +45,7 @@ mod proof_documents;
 mod proofs;
 mod quorum;
 mod read;
+mod read_lanes;
 mod request;
 mod writer;
 

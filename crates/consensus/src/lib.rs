@@ -33,7 +33,6 @@ mod timers;
 mod transfer;
 
 pub use self::core::{BlockKey, Report, ReportedChain, Selection, select_base};
-pub use catch_up::CatchUpRate;
 pub use evidence::{
     CommittedBlocks, KeyValue, MemoryStore, OrderedMap, ShareCursor, StatementPage,
     StatementRecord, StoreRequest, StoreResponse, handle_store_request, load_statement_store,

@@ -98,12 +98,6 @@ pub enum Message {
     CommittedPage(BlockPage),
     /// Asks for the recipient's highest certificate of the envelope's epoch, which may have ended.
     FetchCertificate,
-    /// The sender is catching up, and limits its rate by the answer.
-    FetchCommitLatency,
-    /// The sender's average time from a batch's arrival to its commit.
-    CommitLatency {
-        latency_us: u32,
-    },
     /// For the recipient's transport: while this is set, the sender is catching up and has no use for
     /// new batches or for [live traffic](Message::is_live_traffic). A new connection resets it.
     PauseLiveTraffic(bool),

@@ -1,45 +1,35 @@
 //! Evaluates equations in the lanes of any [`Elements`].
 
-use std::convert::Infallible;
-use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
-use curve25519_dalek::edwards::CompressedEdwardsY;
-use quick_cache::sync::Cache;
 
+use crate::Equation;
 use crate::field::Elements;
+use crate::key_tables::{KeyTables, LARGE_TABLE_TEETH, SMALL_TABLE_TEETH};
 use crate::point::Points;
 use crate::process_slots::ProcessSlots;
 use crate::table::{PASS_COUNT, Table, Term, convert_to_signs, load_addends};
-use crate::{Equation, MIN_LARGE_TABLE_USE_COUNT, MIN_USE_COUNT};
 
 /// How many additions ahead an entry is prefetched. That many take longer than a read of main memory.
 const PREFETCH_STEP_COUNT: usize = 3;
 
 static TABLES: ProcessSlots<AllTables> = ProcessSlots::new();
 
-struct AllTables {
-    /// 6 KiB per key and 48 MiB at most, and 48 KiB for the basepoint.
-    small: Tables<4, 8>,
-    /// 48 KiB per key and 48 MiB at most, and 288 KiB for the basepoint. They take 56 additions, not 96.
-    /// More teeth cost as much in cache misses as they save in additions.
-    large: Tables<8, 11>,
-}
-
-/// The tables with these numbers of teeth per comb.
-struct Tables<const KEY_TEETH: usize, const BASEPOINT_TEETH: usize> {
-    basepoint: OnceLock<Table<BASEPOINT_TEETH>>,
-    keys: Cache<[u8; 32], Arc<CachedKey<KEY_TEETH>>>,
-    /// A key gets its table at this use.
-    min_use_count: u32,
-}
-
 #[derive(Default)]
-struct CachedKey<const TOOTH_COUNT: usize> {
-    use_count: AtomicU32,
-    /// Of `-A`. Holds `None` if the key is not a point of prime order.
-    table: OnceLock<Option<Table<TOOTH_COUNT>>>,
+struct AllTables {
+    keys: KeyTables,
+    /// 48 KiB for the basepoint.
+    small: Evaluator<SMALL_TABLE_TEETH, 8>,
+    /// 288 KiB for the basepoint. It takes 56 additions, not 96. More teeth cost as much in cache misses
+    /// as they save in additions.
+    large: Evaluator<LARGE_TABLE_TEETH, 11>,
+}
+
+/// Uses tables with these numbers of teeth per comb.
+#[derive(Default)]
+struct Evaluator<const KEY_TEETH: usize, const BASEPOINT_TEETH: usize> {
+    basepoint: OnceLock<Table<BASEPOINT_TEETH>>,
 }
 
 #[target_feature(enable = "avx2")]
@@ -50,48 +40,35 @@ pub fn confirm_equations<Field: Elements<LANES>, const LANES: usize>(
     if equations.is_empty() {
         return results;
     }
-    let create_tables = || AllTables {
-        small: Tables::new(8192, MIN_USE_COUNT),
-        large: Tables::new(1024, MIN_LARGE_TABLE_USE_COUNT),
-    };
-    let Some(tables) = TABLES.get_or_init(std::process::id(), create_tables) else {
+    let Some(tables) = TABLES.get_or_init(std::process::id(), AllTables::default) else {
         return results;
     };
-    tables.large.confirm_equations::<Field, LANES>(equations, &mut results);
-    tables.small.confirm_equations::<Field, LANES>(equations, &mut results);
+    let large_tables = tables.keys.get_large_tables();
+    let (mut large, mut small) = (Vec::with_capacity(equations.len()), Vec::new());
+    for (index, Equation { key, .. }) in equations.iter().enumerate() {
+        match large_tables.find_table(key) {
+            Some(table) => large.push((index, table)),
+            None => small.extend(tables.keys.record_use::<Field, LANES>(key).map(|it| (index, it))),
+        }
+    }
+    let small = Vec::from_iter(small.iter().map(|(index, table)| (*index, table)));
+    tables.large.confirm_equations::<Field, LANES>(equations, &large, &mut results);
+    tables.small.confirm_equations::<Field, LANES>(equations, &small, &mut results);
     results
 }
 
-impl<const KEY_TEETH: usize, const BASEPOINT_TEETH: usize> Tables<KEY_TEETH, BASEPOINT_TEETH> {
+impl<const KEY_TEETH: usize, const BASEPOINT_TEETH: usize> Evaluator<KEY_TEETH, BASEPOINT_TEETH> {
     const TERMS_PER_PASS: usize =
         Table::<KEY_TEETH>::COMB_COUNT + Table::<BASEPOINT_TEETH>::COMB_COUNT;
 
-    fn new(max_key_count: usize, min_use_count: u32) -> Self {
-        Self { basepoint: OnceLock::new(), keys: Cache::new(max_key_count), min_use_count }
-    }
-
-    /// Evaluates each equation whose item of `results` is false, if its key has a table.
+    /// Each of `tables` is of the key of the equation with its index, and sets that item of `results`.
     #[target_feature(enable = "avx2")]
     fn confirm_equations<Field: Elements<LANES>, const LANES: usize>(
         &self,
         equations: &[Equation],
+        tables: &[(usize, &Table<KEY_TEETH>)],
         results: &mut [bool],
     ) {
-        // Each key is looked up once. Threads that verify the same keys would contend for its cache entry.
-        let mut indexes: Vec<_> = (0..equations.len()).filter(|index| !results[*index]).collect();
-        let get_key = |index: &usize| -> [u64; 4] { bytemuck::must_cast(equations[*index].key.0) };
-        indexes.sort_unstable_by_key(|index| get_key(index)[0]);
-        let keys: Vec<_> = (indexes.chunk_by(|left, right| get_key(left) == get_key(right)))
-            .map(|group| {
-                (group, self.record_key_uses::<Field, LANES>(&equations[group[0]].key, group.len()))
-            })
-            .collect();
-        let mut tables = Vec::with_capacity(indexes.len());
-        for (group, key) in &keys {
-            if let Some(Some(table)) = key.table.get() {
-                tables.extend(group.iter().map(|index| (*index, table)));
-            }
-        }
         if tables.is_empty() {
             return;
         }
@@ -117,22 +94,6 @@ impl<const KEY_TEETH: usize, const BASEPOINT_TEETH: usize> Tables<KEY_TEETH, BAS
                 results[index] = actual == equations[index].r.0;
             }
         }
-    }
-
-    #[target_feature(enable = "avx2")]
-    fn record_key_uses<Field: Elements<LANES>, const LANES: usize>(
-        &self,
-        key: &CompressedEdwardsY,
-        use_count: usize,
-    ) -> Arc<CachedKey<KEY_TEETH>> {
-        let Ok(cached) =
-            self.keys.get_or_insert_with(&key.0, || Ok::<_, Infallible>(Arc::default()));
-        let record_use =
-            |_| cached.use_count.fetch_add(1, Ordering::Relaxed) + 1 == self.min_use_count;
-        if cached.table.get().is_none() && (0..use_count).any(record_use) {
-            cached.table.get_or_init(|| Table::new::<Field, LANES>(-key.decompress()?));
-        }
-        cached
     }
 
     /// Replaces `steps` by the terms of `[s]B - [k]A`, highest pass first. Equation `i` of `chunk` has the

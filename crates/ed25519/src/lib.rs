@@ -11,6 +11,8 @@ mod evaluation;
 #[cfg(target_arch = "x86_64")]
 mod field;
 #[cfg(target_arch = "x86_64")]
+mod key_tables;
+#[cfg(target_arch = "x86_64")]
 mod point;
 #[cfg(target_arch = "x86_64")]
 mod process_slots;

@@ -8,6 +8,7 @@ use std::arch::x86_64::{
     __m256i, _MM_HINT_T0, _mm_prefetch, _mm256_movemask_epi8, _mm256_set1_epi32, _mm256_sllv_epi32,
 };
 use std::hint::select_unpredictable;
+use std::sync::Arc;
 
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use curve25519_dalek::scalar::Scalar;
@@ -77,7 +78,8 @@ impl Term<'_> {
 }
 
 /// The sums whose highest tooth is positive, by comb and then by the signs of the other teeth.
-pub struct Table<const TOOTH_COUNT: usize>(Vec<Entry>);
+#[derive(Clone)]
+pub struct Table<const TOOTH_COUNT: usize>(Arc<[Entry]>);
 
 impl<const TOOTH_COUNT: usize> Table<TOOTH_COUNT> {
     pub const COMB_COUNT: usize = TEETH_PER_PASS.div_ceil(TOOTH_COUNT);
@@ -100,7 +102,7 @@ impl<const TOOTH_COUNT: usize> Table<TOOTH_COUNT> {
                 || Self::push_comb::<Field, LANES>(comb, &mut entries),
             );
         }
-        Some(Self(entries))
+        Some(Self(entries.into()))
     }
 
     /// Appends the sums of `teeth`. The lane determines the signs of the lowest ones.

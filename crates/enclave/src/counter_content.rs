@@ -82,14 +82,12 @@ impl<'file> Content<'file> {
             _ => &slot.record,
         });
         // A torn write can leave the mirror behind, so it counts only if it is newer than an intact slot.
-        let mirror = list_records_at(file, Layout::ALL.iter().map(|it| it.mirror_start))
-            .pop()
-            .filter(|it| {
-                (it.record.magic, it.record.secret) == (MAGIC, secret)
-                    && slots
-                        .last()
-                        .is_some_and(|slot| it.record.write_count > slot.record.write_count)
-            });
+        // The other layout's mirror can be from before a loss of both slots, with a higher write count.
+        let mirrors = list_records_at(file, Layout::ALL.iter().map(|it| it.mirror_start));
+        let mirror = mirrors.into_iter().rfind(|it| {
+            (it.record.magic, it.record.secret) == (MAGIC, secret)
+                && slots.last().is_some_and(|slot| it.record.write_count > slot.record.write_count)
+        });
         let mut newest = mirror.as_ref().or(slots.last()).map(|it| &it.record).or(legacy)?.clone();
         // R2: a conversion first copies the counter unchanged, so two formats differ only if an earlier
         // release has run on the file afterward. Neither has all that the key has signed then.

@@ -193,4 +193,41 @@ mod tests {
         assert_eq!(Content::decode(&bytes).unwrap().newest.counter, counters[1]);
         read_pages(&FaultyFile(File::open(&path).unwrap(), slot, Errno::IO)).unwrap_err();
     }
+
+    #[test]
+    fn a_mirror_from_before_a_lost_counter_does_not_hide_the_current_mirror() {
+        for old_signature_count in [5, 67] {
+            let directory = tempfile::tempdir().unwrap();
+            let (path, owner) = (
+                directory.path().join(FILE_NAME),
+                Owner { key: Digest::ZERO, ledger_id: Digest::ZERO },
+            );
+            let mut file = CounterFile::open(directory.path()).unwrap();
+            (1..=20).for_each(|view| {
+                file.write_slot((build_locked_counter(view, old_signature_count), owner)).unwrap()
+            });
+            drop(file);
+            let writer = File::options().write(true).open(&path).unwrap();
+            for layout in Layout::ALL {
+                for index in 0..2 {
+                    let range = layout.get_slot_range(index);
+                    writer.write_all_at(&vec![0; range.len()], range.start as u64).unwrap();
+                }
+            }
+            let mut file = CounterFile::open(directory.path()).unwrap();
+            assert!(file.stored.is_none());
+            (30..=33)
+                .for_each(|view| file.write_slot((build_locked_counter(view, 5), owner)).unwrap());
+            let mut bytes = read_pages(&File::open(&path).unwrap()).unwrap();
+            let slot =
+                Layout::SHORT.get_slot_range(Content::decode(&bytes).unwrap().newest_slot_index);
+            bytes[slot].fill(0);
+            let counter = Content::decode(&bytes).unwrap().newest.counter;
+            assert_eq!(
+                (counter.view, counter.has_lost_state),
+                (View(33), false),
+                "old_signature_count is {old_signature_count}"
+            );
+        }
+    }
 }

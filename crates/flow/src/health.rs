@@ -156,6 +156,10 @@ impl Health {
         self.nodes.get(&node_id).is_some_and(|node| node.responded_at > Some(time))
     }
 
+    pub fn has_any_response_after(&self, time: Timestamp) -> bool {
+        self.nodes.values().any(|node| node.responded_at > Some(time))
+    }
+
     pub fn record_disconnection(&mut self, node_id: NodeId, now: Timestamp) {
         self.nodes.entry(node_id).or_default().disconnected_at = Some(now);
     }

@@ -21,6 +21,8 @@ use crate::{Failure, Random, Router, Timestamp};
 pub enum Target {
     /// The client's own order.
     Default,
+    /// The same, from this many voting nodes later, unless the client prefers a node or has left its default one.
+    AfterDefault(usize),
     /// The order of the stream's writer.
     Stream(StreamId),
     /// Only this node.
@@ -80,8 +82,11 @@ pub struct Request {
 impl Request {
     pub fn new(router: &Router, target: Target, options: RequestOptions, now: Timestamp) -> Self {
         let (mut router, mut seed) = (router.clone(), u64::from(options.client_id));
+        if let Target::AfterDefault(offset) = target {
+            seed += offset as u64;
+        }
         match target {
-            Target::Default => {
+            Target::Default | Target::AfterDefault(_) => {
                 seed += u64::from(router.get_newest_stream().0);
                 router.preferred_node = router.find_fallback_node(now).or(router.preferred_node)
             }

@@ -9,7 +9,7 @@ use nuvale_types::{Committee, NodeId, StreamId};
 use parking_lot::Mutex;
 
 use crate::health::RETRY_INTERVAL;
-use crate::timeouts::draw_retry_delay;
+use crate::timeouts::{IMMEDIATE_RETRY_COUNT, draw_retry_delay};
 use crate::{ClusterHealth, Random, Timestamp};
 
 /// How long requests start at the node that last stood in for the preferred one.
@@ -62,6 +62,12 @@ impl Router {
         recent.map(|(node_id, _)| *node_id).collect()
     }
 
+    /// The index among `voter_count` voting nodes at which the requests of `client_id` start by default.
+    pub fn get_default_index(&self, client_id: u32, voter_count: usize) -> usize {
+        ((u64::from(client_id) + u64::from(self.get_newest_stream().0)) % voter_count as u64)
+            as usize
+    }
+
     pub(crate) fn get_newest_stream(&self) -> StreamId {
         StreamId(self.newest_stream_id.load(Ordering::Relaxed))
     }
@@ -89,12 +95,22 @@ pub(crate) struct Rotation {
     /// Since the last success. An attempt that the retry budget refuses counts too.
     pub failure_count: u32,
     last_failure: Option<(NodeId, Timestamp)>,
+    /// Once between two successes, or a client that every node refuses would never back off.
+    has_restarted_backoff: bool,
 }
 
 impl Rotation {
     /// `seed` is the sum of the client's ID and the stream ID.
     pub fn new(router: Router, seed: u64) -> Self {
-        Self { router, seed, tried_nodes: Vec::new(), failure_count: 0, last_failure: None }
+        let (tried_nodes, failure_count, last_failure) = Default::default();
+        Self {
+            router,
+            seed,
+            tried_nodes,
+            failure_count,
+            last_failure,
+            has_restarted_backoff: false,
+        }
     }
 
     pub fn is_pinned(&self) -> bool {
@@ -230,15 +246,29 @@ impl Rotation {
         now: Timestamp,
         random: &mut Random,
     ) -> Duration {
+        self.restart_backoff_after_outage();
         self.last_failure = Some((node_id, now));
         self.record_attempt(node_id);
         self.failure_count += 1;
         draw_retry_delay(self.failure_count, self.is_pinned(), random)
     }
 
+    /// Once a node has answered another client, the backoff of an outage says nothing about the next attempt.
+    /// It would otherwise add a second for each node that is still rejoining.
+    fn restart_backoff_after_outage(&mut self) {
+        if let Some((_, failed_at)) = self.last_failure
+            && self.failure_count > IMMEDIATE_RETRY_COUNT
+            && !self.has_restarted_backoff
+            && self.router.health.lock_nodes().has_any_response_after(failed_at)
+        {
+            self.record_success();
+            self.has_restarted_backoff = true;
+        }
+    }
+
     pub fn record_success(&mut self) {
         self.tried_nodes.clear();
-        self.failure_count = 0;
+        (self.failure_count, self.has_restarted_backoff) = (0, false);
     }
 
     /// How many nodes may refuse without that being the cluster's answer.

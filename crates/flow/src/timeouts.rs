@@ -17,12 +17,15 @@ const PROBE_TIMEOUT_PER_NODE: Duration = Duration::from_millis(4);
 /// silent, and more share the probes.
 const NODES_PER_PROBE: usize = 7;
 pub const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// How many probes of one request run at once. A further one replaces the oldest.
+/// How many probes of one request, or standbys of one writer, run at once. A further one replaces the oldest.
 pub const MAX_PROBES: usize = 2;
 /// A node that answers within this latency is never slow.
 pub const SLOW_LATENCY: Duration = Duration::from_millis(25);
+/// A higher latency limit can mean that the nodes' links are full. Every node receives each hedge and resend, so
+/// writers then send fewer. See `journal/faulty-origins.md`.
+pub const MAX_UNCONGESTED_LIMIT: Duration = Duration::from_millis(150);
 /// Failures that take no backoff, because they may be those of single nodes.
-const IMMEDIATE_RETRY_COUNT: u32 = 2;
+pub const IMMEDIATE_RETRY_COUNT: u32 = 2;
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(1));
 /// Doubles with each return to the preferred node.
 pub const RETURN_BACKOFF: Backoff = Backoff::new(Duration::from_secs(4), Duration::from_secs(60));

@@ -11,6 +11,7 @@
 //! - Nodes with the same kind of host and the same last vote are interchangeable.
 //!
 //! [`rejoin`] has the models of R1 to R4, and [`vote_writes`] that of the writes before a vote (S3).
+//! [`counter_slots`] has the model of the counter file's slots and mirrors (R2).
 //! [`recovery_tail`] has the model of the reports that prove the tail of a recovery (C6).
 //! [`time_ranges`] has the model of block times and complete ranges (B3, T2 to T4).
 //! [`cutoff_proofs`] has the model of the signatures on a cutoff and of their verifier (T5).
@@ -23,6 +24,7 @@
 //! [`log_split`] has the model of a split at a signed loss (J7).
 
 pub mod close_signatures;
+pub mod counter_slots;
 pub mod cutoff_proofs;
 pub mod epoch_spans;
 pub mod format_activation;

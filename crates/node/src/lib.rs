@@ -3,11 +3,12 @@
 //! | Thread | Job | Module |
 //! |---|---|---|
 //! | `append` | Reads clients' submissions, verifies them, and forms and sends batches | `api::intake` |
-//! | `payload`, `catch-up` | Read, hash and verify peers' batches, and committed blocks | `payload` |
+//! | `payload`, `catch-up` | Read, hash and verify peers' batches, and at a lower priority committed blocks | `payload` |
 //! | `network` | gRPC, and the start and end of every connection | `peer`, `api` |
 //! | `handshake`, `peer-handshake` | TLS handshakes of new connections | `listener` |
 //! | `read`, `read-network` | Clients' reads, at a lower priority | `api` |
-//! | `consensus` | Owns the replica and performs its outputs | `driver` |
+//! | `page-read` | Peers' reads of committed blocks, at a lower priority | `stored_blocks` |
+//! | `consensus` | Owns the replica and performs its outputs. At a light load it also verifies the batches | `driver` |
 //! | `committer` | Indexes commits and resolves the submissions that wait for them | `committer` |
 //! | `statements` | Compares and stores the statements of enclaves | `statements` |
 //! | `monitor` | Samples the node's health, and serves the HTTP endpoints | `health`, `monitor` |
@@ -53,6 +54,7 @@ mod statements;
 mod stored_blocks;
 mod threads;
 mod timings;
+mod trace;
 
 pub use self::dirty_marker::{get_last_restore_file, has_unrecorded_restore};
 pub use self::enclave::EnclaveSource;

@@ -10,20 +10,22 @@ use nuvale_api::event_loop::{EventLoop, LoopEvent, Mailbox};
 
 use crate::batch_demand::BatchDemand;
 use crate::driver::DriverMessage;
-use crate::peer::{OpenConnection, PeerReaders};
+use crate::peer::{PeerReaders, Reader};
 
 /// The longest time for which a batch stays unread. Under load, the verification of a block's batches
 /// then overlaps with their arrival.
 const MAX_READ_DELAY: Duration = Duration::from_micros(1500);
 
-/// A loop without a `demand` reads at once.
+/// A loop without a `demand` reads committed blocks: at once, and at a low priority.
 pub fn run_payload_loop(
-    mut event_loop: EventLoop<Option<OpenConnection>>,
+    mut event_loop: EventLoop<Option<Box<Reader>>>,
     driver: &Mailbox<DriverMessage>,
     demand: Option<BatchDemand>,
 ) -> ! {
-    let (mut readers, mut events) =
-        (PeerReaders::with_mailbox(event_loop.get_mailbox()), Vec::new());
+    if demand.is_none() {
+        nuvale_storage::lower_thread_priority();
+    }
+    let (mut readers, mut events) = (PeerReaders::default(), Vec::new());
     loop {
         let deadline = readers.get_deadline();
         event_loop.wait_for_events(deadline, &mut events);
@@ -36,12 +38,15 @@ pub fn run_payload_loop(
         for event in events.drain(..) {
             match event {
                 LoopEvent::Message(None) => {}
-                LoopEvent::Message(Some(connection)) => {
-                    readers.add_connection(connection, event_loop.get_registry())
+                LoopEvent::Message(Some(reader)) => {
+                    readers.add_reader(reader, event_loop.get_registry())
                 }
                 LoopEvent::Socket(readiness) => readers.handle_readiness(readiness),
             }
         }
         readers.read_connections(|inputs| driver.send_message(DriverMessage::PeerInputs(inputs)));
+        readers.move_readers(event_loop.get_registry(), |reader| {
+            driver.send_message(DriverMessage::InlineReader(reader))
+        });
     }
 }

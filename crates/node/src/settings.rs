@@ -42,7 +42,7 @@ pub struct JoinSettings {
     pub enabled: bool,
     /// A node that lacks fewer entries catches up block by block.
     pub min_lag_entries: NonZeroU64,
-    /// By default it follows the commit latency.
+    /// By default there is no limit.
     pub history_bytes_per_second: Option<NonZeroU64>,
 }
 
@@ -106,8 +106,8 @@ pub struct Tuning {
     /// adds a hop. Turn it on if packets or a busy origin's link limit a smaller cluster: see
     /// `journal/large-clusters.md`.
     pub relay_batches: Option<bool>,
-    /// It is 0 up to 12 nodes, where roles gain only if some machines are much slower. Set it to 4 then: see
-    /// `journal/commit-waits.md`.
+    /// It is 0 up to 12 nodes, where 4 add 7% to the median on a LAN, and starved nodes shed their writers anyway.
+    /// Set it to 4 if a slow leader should hand over too: see `journal/starved-machines.md`.
     pub ingress_node_count: Option<u8>,
     pub batch_interval_us: Option<u32>,
     pub block_interval_us: Option<u32>,

@@ -1,6 +1,7 @@
 //! Reads pages of committed blocks from storage, for peers that catch up, fetch history or repair.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 
 use nuvale_consensus::{
@@ -12,6 +13,7 @@ use nuvale_types::{Certificate, Epoch, Height, NodeId};
 use parking_lot::Mutex;
 
 use crate::peer::Peers;
+use crate::threads::DedicatedRuntime;
 
 const MAX_CACHED_BYTES: usize = 48 << 20;
 
@@ -39,13 +41,15 @@ struct CachedBlock {
 pub struct StoredBlocks {
     pub ledger: Arc<Ledger>,
     peers: Arc<Peers>,
+    threads: Arc<DedicatedRuntime>,
     /// Least recently used first.
     cache: Arc<Mutex<VecDeque<CachedBlock>>>,
 }
 
 impl StoredBlocks {
-    pub fn new(ledger: Arc<Ledger>, peers: Arc<Peers>) -> Self {
-        Self { ledger, peers, cache: Arc::default() }
+    pub fn new(ledger: Arc<Ledger>, peers: Arc<Peers>) -> io::Result<Self> {
+        let threads = Arc::new(DedicatedRuntime::start_background_pool("page-read")?);
+        Ok(Self { ledger, peers, threads, cache: Arc::default() })
     }
 
     /// Answers a `Message::FetchCommitted`.
@@ -56,7 +60,7 @@ impl StoredBlocks {
         });
     }
 
-    /// Reads on a blocking thread. The page is unavailable while `peer` has its limit of reads in progress.
+    /// Reads on a background thread. The page is unavailable while `peer` has its limit of reads in progress.
     pub fn spawn_read(
         &self,
         peer: NodeId,
@@ -69,7 +73,7 @@ impl StoredBlocks {
             return send_page(&self.peers, BlockPage::from_blocks(request, &[], None));
         };
         let reader = self.clone();
-        tokio::task::spawn_blocking(move || {
+        self.threads.get_handle().spawn_blocking(move || {
             let page = reader.read_page(epoch, request, certificates).unwrap_or_else(|error| {
                 // Storage reports damage and an unreachable archive itself.
                 tracing::debug!(%peer, %epoch, ?request, %error, "cannot serve a page");
@@ -105,8 +109,7 @@ impl StoredBlocks {
         let has_logged =
             matches!(selection, PageCertificates::Logged | PageCertificates::Undamaged);
         for index in (0..stored.blocks.len()).filter(|_| has_logged) {
-            let header = &stored.blocks[index].block.header;
-            match self.ledger.get_reader().read_certificates_after(header) {
+            match self.ledger.get_reader().read_certificates_in_page(&stored, index) {
                 Err(error) if is_damage(&error) && index > 0 => {
                     stored.blocks.truncate(index);
                     stored.certificate = None;
@@ -154,8 +157,5 @@ fn is_damage(error: &StorageError) -> bool {
 }
 
 fn build_page_block(StoredBlock { block, batches }: StoredBlock) -> PageBlock {
-    PageBlock {
-        block,
-        batches: batches.into_iter().map(|it| PageBatch::Encoded(it.into())).collect(),
-    }
+    PageBlock::new(block, batches.into_iter().map(|it| PageBatch::Encoded(it.into())).collect())
 }

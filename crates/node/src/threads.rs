@@ -26,6 +26,13 @@ impl DedicatedRuntime {
         Ok(Self(Some(build_runtime(&mut builder)?)))
     }
 
+    /// For [`Handle::spawn_blocking`] alone. Its threads have a low priority, and all but the first start on demand.
+    pub fn start_background_pool(thread_name: &str) -> io::Result<Self> {
+        let mut builder = Builder::new_current_thread();
+        builder.thread_name(thread_name).on_thread_start(nuvale_storage::lower_thread_priority);
+        Ok(Self(Some(nuvale_storage::build_runtime_with_blocking_thread(&mut builder, 1)?)))
+    }
+
     pub fn get_handle(&self) -> &Handle {
         self.0.as_ref().expect("only drop takes the runtime").handle()
     }

@@ -10,6 +10,7 @@ use nuvale_types::{Epoch, Height, NodeId, View};
 
 use crate::metrics::{Metrics, Stage};
 use crate::progress::SharedActivity;
+use crate::trace::{trace_input, trace_output};
 
 /// When the operations in progress began.
 pub struct Timings {
@@ -44,6 +45,7 @@ impl Timings {
     }
 
     pub fn record_input(&mut self, input: &Input, now: Timestamp) {
+        trace_input(input);
         let record =
             |stage, since: Timestamp| self.metrics.record_stage(stage, now.saturating_sub(since));
         match *input {
@@ -74,6 +76,7 @@ impl Timings {
     }
 
     pub fn record_output(&mut self, output: &Output, now: Timestamp) {
+        trace_output(output, self.node_id, self.durable_count + self.appends.len() as u64);
         let record =
             |stage, since: Timestamp| self.metrics.record_stage(stage, now.saturating_sub(since));
         match output {

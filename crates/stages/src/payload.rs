@@ -66,6 +66,15 @@ impl PayloadStage {
             .collect()
     }
 
+    pub fn has_early_batches(&self, peer_id: NodeId) -> bool {
+        self.early_batches.get(&peer_id).is_some_and(|early| !early.batches.is_empty())
+    }
+
+    /// For another stage, which takes the further arrivals of `peer_id`.
+    pub fn take_early_batches(&mut self, peer_id: NodeId) -> impl Iterator<Item = Arrival> + use<> {
+        self.early_batches.remove(&peer_id).unwrap_or_default().into_arrivals()
+    }
+
     /// Leaves only the batches of `own_epoch` in `arrivals`, and appends them to `batches`. Early batches
     /// return to their own peer's arrivals, because another peer may be paused.
     fn select_current_batches(
@@ -77,9 +86,9 @@ impl PayloadStage {
     ) {
         let early = self.early_batches.entry(peer_id).or_default();
         if early.arrival_epoch != own_epoch {
-            let held = std::mem::take(early).batches.into_iter();
+            let held = std::mem::take(early).into_arrivals();
             early.arrival_epoch = own_epoch;
-            arrivals.splice(..0, held.map(|(sender, batch)| Arrival::Batch { sender, batch }));
+            arrivals.splice(..0, held);
         }
         arrivals.retain(|arrival| {
             let Arrival::Batch { sender, batch } = arrival else { return true };
@@ -95,6 +104,10 @@ impl PayloadStage {
 }
 
 impl EarlyBatches {
+    fn into_arrivals(self) -> impl Iterator<Item = Arrival> {
+        self.batches.into_iter().map(|(sender, batch)| Arrival::Batch { sender, batch })
+    }
+
     fn hold_batch(&mut self, sender: NodeId, batch: &Arc<Batch>) {
         if self.batches.len() < MAX_EARLY_BATCH_COUNT && self.byte_count < MAX_EARLY_BYTES {
             self.byte_count += batch.get_buffer_bytes();

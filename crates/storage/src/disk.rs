@@ -12,13 +12,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use nuvale_files::{FileStatus, is_media_error};
-use parking_lot::Mutex;
+use parking_lot::{FairMutex, Mutex};
 use rustix::fs::{CWD, FallocateFlags, Mode, OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
 use self::read_buffer::fill_buffer;
 use crate::error::IoContext;
 use crate::file::{AlignedBuffer, PAGE_BYTES, align_down};
+use crate::worker::is_background_thread;
 use crate::{DiskUsage, StorageError, StorageOptions};
 
 #[cfg(target_os = "linux")]
@@ -28,6 +29,9 @@ const DIRECT_FLAG: OFlags = OFlags::empty();
 
 /// Stands for each byte of an unreadable page. Zeros would look like preallocated space.
 const UNREADABLE_BYTE: u8 = 0xff;
+/// A write waits for all bytes that are queued in the device, whatever their I/O priority. Background threads
+/// therefore split longer reads, and take turns: see `journal/bulk-transfers.md`.
+const MAX_BACKGROUND_READ_BYTES: usize = 512 << 10;
 
 /// The system calls that transfer pages of segments and tables. Tests inject faults through it.
 pub trait PageIo: Debug + Send + Sync {
@@ -67,6 +71,8 @@ pub(crate) struct Disk {
     /// Becomes false once the file system has refused a direct transfer.
     uses_direct_io: AtomicBool,
     unreadable_page_count: AtomicU64,
+    /// Held for each part of a background thread's long read.
+    background_turn: FairMutex<()>,
 }
 
 impl Disk {
@@ -75,6 +81,7 @@ impl Disk {
             io: options.page_io.clone(),
             uses_direct_io: options.direct_io.into(),
             unreadable_page_count: AtomicU64::new(0),
+            background_turn: FairMutex::default(),
         })
     }
 
@@ -141,9 +148,12 @@ impl PagedFile {
         policy: MediaErrorPolicy,
     ) -> Result<usize, StorageError> {
         let (mut filled, mut has_failed) = (0, false);
+        let is_split = pages.len() > MAX_BACKGROUND_READ_BYTES && is_background_thread();
+        let max_bytes = if is_split { MAX_BACKGROUND_READ_BYTES } else { pages.len() };
         while filled < pages.len() && filled % PAGE_BYTES == 0 {
+            let _turn = is_split.then(|| self.disk.background_turn.lock());
             // After a failure, each page gets an attempt of its own.
-            let end = if has_failed { filled + PAGE_BYTES } else { pages.len() };
+            let end = pages.len().min(filled + if has_failed { PAGE_BYTES } else { max_bytes });
             let (offset, target) = (offset + filled as u64, &mut pages[filled..end]);
             match self.transfer(|io| io.read_at(&self.file, &self.path, target, offset)) {
                 Ok(0) => break,

@@ -1,3 +1,4 @@
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::thread::{self, JoinHandle};
 
@@ -11,15 +12,26 @@ const BACKGROUND_NICENESS_INCREMENT: i32 = 5;
 
 static PANICKED_WORKER_NAME: SetOnce<&str> = SetOnce::const_new();
 
+thread_local! {
+    static IS_BACKGROUND_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
 /// Returns the name of the first storage thread of this process that has panicked. Nothing restarts
 /// that thread, so the process must end.
 pub async fn wait_for_worker_panic() -> &'static str {
     PANICKED_WORKER_NAME.wait().await
 }
 
-/// Relative to the main thread. A failure only leaves the priority as it is.
+/// Whether this thread has called [`lower_thread_priority`].
+pub(crate) fn is_background_thread() -> bool {
+    IS_BACKGROUND_THREAD.get()
+}
+
+/// Relative to the main thread. A failure only leaves the priority as it is. The thread's long reads
+/// are also split, so that they delay no write of the log.
 pub fn lower_thread_priority() {
     use rustix::process::{getpid, getpriority_process, setpriority_process};
+    IS_BACKGROUND_THREAD.set(true);
     // Linux applies a priority without a process ID to the calling thread alone.
     getpriority_process(Some(getpid()))
         .and_then(|niceness| setpriority_process(None, niceness + BACKGROUND_NICENESS_INCREMENT))

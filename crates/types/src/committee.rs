@@ -56,6 +56,8 @@ struct ClientIndex {
     roles: BTreeMap<[u8; 32], ClientRole>,
     /// Of `configuration.members`, whose long items would cost a search several cache misses.
     member_ids: Vec<MemberId>,
+    /// In the same order, from [`Member::iter_signing_keys`].
+    signing_keys: Vec<[Option<PublicKey>; 2]>,
 }
 
 impl Committee {
@@ -141,7 +143,10 @@ impl Committee {
             for key in members.iter().flat_map(|member| &member.suspended_keys) {
                 roles.remove(key.as_bytes());
             }
-            ClientIndex { roles, member_ids: members.iter().map(|member| member.id).collect() }
+            let member_ids = members.iter().map(|member| member.id).collect();
+            let get_keys =
+                |it: &Member| [0, 1].map(|index| it.iter_signing_keys().nth(index).copied());
+            ClientIndex { roles, member_ids, signing_keys: members.iter().map(get_keys).collect() }
         })
     }
 
@@ -227,9 +232,13 @@ impl Committee {
             || self.configuration.iter_all_nodes().any(|node| node.host_key == *key)
     }
 
-    pub fn get_member(&self, member_id: MemberId) -> Result<&Member, VerifyError> {
+    fn get_member_index(&self, member_id: MemberId) -> Result<usize, VerifyError> {
         let index = self.get_clients().member_ids.binary_search(&member_id);
-        Ok(&self.configuration.members[index.or(Err(VerifyError::UnknownMember(member_id)))?])
+        index.or(Err(VerifyError::UnknownMember(member_id)))
+    }
+
+    pub fn get_member(&self, member_id: MemberId) -> Result<&Member, VerifyError> {
+        Ok(&self.configuration.members[self.get_member_index(member_id)?])
     }
 
     /// The key that signs the member's submissions, and during a rotation the other one.
@@ -237,8 +246,9 @@ impl Committee {
         &self,
         member_id: MemberId,
     ) -> Result<(&PublicKey, Option<&PublicKey>), VerifyError> {
-        let mut keys = self.get_member(member_id)?.iter_signing_keys();
-        Ok((keys.next().ok_or(VerifyError::UnknownMember(member_id))?, keys.next()))
+        let [key, other_key] =
+            &self.get_clients().signing_keys[self.get_member_index(member_id)?];
+        Ok((key.as_ref().ok_or(VerifyError::UnknownMember(member_id))?, other_key.as_ref()))
     }
 
     /// Whether `key` may sign submissions of the member.

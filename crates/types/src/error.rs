@@ -53,7 +53,14 @@ pub enum VerifyError {
     #[error("{cause}; {loss}")]
     InvalidOrDropped { cause: Box<VerifyError>, loss: PossiblyDroppedEpoch },
     #[error("invalid configuration: {0}")]
-    InvalidConfiguration(#[from] ConfigurationError),
+    InvalidConfiguration(ConfigurationError),
+}
+
+/// `#[from]` would also make `error` the source, so a printed chain would repeat it.
+impl From<ConfigurationError> for VerifyError {
+    fn from(error: ConfigurationError) -> Self {
+        Self::InvalidConfiguration(error)
+    }
 }
 
 /// C6: the unproved tail that may explain why a document of a later epoch does not verify.

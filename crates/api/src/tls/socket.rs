@@ -44,6 +44,10 @@ impl TlsSocket {
         registry.register(&mut self.stream, token, interest)
     }
 
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.stream)
+    }
+
     /// Encrypts `parts` for the next flush. The caller bounds what is queued. Fails once a read, by any
     /// thread, has met an invalid record or a fatal alert.
     pub fn queue_bytes<const COUNT: usize>(&mut self, parts: [&[u8]; COUNT]) -> io::Result<()> {

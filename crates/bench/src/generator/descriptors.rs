@@ -23,10 +23,11 @@ pub fn compute_reader_fraction(
         workload.hostile_members.iter().map(|it| it.connection_count as usize).sum();
     let duplicate_rate = workload.retries.duplicate_fraction * workload.get_peak_rate();
     // A lookup of keys, or a page of an inbox, asks `max_faulty + 1` nodes. A second writer repeats keys.
+    // A follower has as many connections again for its subscription.
     let keyed_count = usize::from(workload.envelopes.idempotency_key)
         * (client_count + count_clients(duplicate_rate));
     let confirmation_count =
-        (keyed_count + workload.reads.inbox_follower_count as usize) * (max_faulty + 1);
+        (keyed_count + 2 * workload.reads.inbox_follower_count as usize) * (max_faulty + 1);
     let required_count = 2 * client_count
         + confirmation_count
         + count_clients(duplicate_rate)

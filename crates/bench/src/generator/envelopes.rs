@@ -1,5 +1,6 @@
 //! The envelopes of a workload's entries, and the members that follow their inboxes.
 
+use std::fmt::Write;
 use std::time::Duration;
 
 use nuvale_api::turn_pacer::record_request;
@@ -12,6 +13,7 @@ use crate::history::{Fingerprint, InboxPage, Lookup, Record};
 use crate::workload::{Distribution, Envelopes};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+const LABEL_BYTES: usize = 36;
 
 #[derive(Clone)]
 pub struct EnvelopeGenerator {
@@ -31,7 +33,7 @@ impl EnvelopeGenerator {
         }
     }
 
-    /// The key and the reference have the 36 bytes of a UUID. The reference ends with `scheduled_ns`.
+    /// The key and the reference have the length of a UUID. The reference ends with `scheduled_ns`.
     pub fn build_envelope(&self, counter: u64, scheduled_ns: u64) -> Envelope {
         let draw_recipient = || {
             let (count, fraction) = (self.member_ids.len() as f64, rand::rng().random::<f64>());
@@ -42,7 +44,12 @@ impl EnvelopeGenerator {
             };
             self.member_ids[(index as usize).min(self.member_ids.len() - 1)]
         };
-        let format_label = || format!("{counter:016x}-{scheduled_ns:019}");
+        let format_label = || {
+            let mut label = String::with_capacity(LABEL_BYTES);
+            write!(label, "{counter:016x}-{scheduled_ns:019}")
+                .expect("a String accepts every write");
+            label
+        };
         Envelope {
             recipients: self.fields.recipient.then(draw_recipient).into_iter().collect(),
             idempotency_key: self.fields.idempotency_key.then(format_label),

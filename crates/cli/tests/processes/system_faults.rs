@@ -290,7 +290,10 @@ async fn a_start_without_enough_threads_ends_with_an_error() {
         let stderr = node.expect_error(1, "error: ").await.stderr;
         // Tokio reports a runtime without a thread as a panic, which the node catches.
         let mut panics = stderr.lines().filter(|line| line.contains("panicked"));
-        assert!(panics.all(|line| line.contains("tokio-")), "max_count is {max_count}: {stderr}");
+        // For a first blocking thread, the location is the caller's.
+        let is_of_tokio =
+            |line: &str| line.contains("tokio-") || line.contains("storage/src/runtime.rs");
+        assert!(panics.all(is_of_tokio), "max_count is {max_count}: {stderr}");
     }
 }
 

@@ -41,6 +41,8 @@ const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 const MAX_FRAME_BYTES: u32 = 1 << 20;
 /// A client's further `Append` calls share its gRPC connections.
 const MAX_FRAMED_CALLS: usize = 8;
+/// Each has a connection to `max_faulty + 1` nodes, which counts against the key's share there, as its appends do.
+const MAX_SUBSCRIPTIONS: usize = 2;
 /// A caller that keeps asking a quorum keeps its read channels.
 const MIN_IDLE_DURATION: Duration = Duration::from_millis(250);
 /// Rustls reads 4 KiB at a time. The buffer turns that into fewer system calls.
@@ -52,6 +54,7 @@ pub(crate) type Connection = TlsStream<BufReader<NoSignalStream>>;
 
 pub(crate) struct ConnectionPool {
     framed_call_permits: Arc<Semaphore>,
+    subscription_permits: Arc<Semaphore>,
     /// Held by the task that closes idle read channels.
     cleanup_permit: Arc<Semaphore>,
     connections: Mutex<HashMap<NodeId, (NodeIdentity, Rpc, SilenceTimer)>>,
@@ -80,6 +83,7 @@ impl Default for ConnectionPool {
     fn default() -> Self {
         Self {
             framed_call_permits: Arc::new(Semaphore::new(MAX_FRAMED_CALLS)),
+            subscription_permits: Arc::new(Semaphore::new(MAX_SUBSCRIPTIONS)),
             cleanup_permit: Arc::new(Semaphore::new(1)),
             connections: Mutex::default(),
             grpc_append_nodes: Mutex::default(),
@@ -108,6 +112,10 @@ impl ConnectionPool {
         }
         self.grpc_append_nodes.lock().insert(node_id);
         Ok(None)
+    }
+
+    pub fn try_acquire_subscription_permit(&self) -> Option<OwnedSemaphorePermit> {
+        self.subscription_permits.clone().try_acquire_owned().ok()
     }
 
     pub fn try_acquire_cleanup_permit(&self) -> Option<OwnedSemaphorePermit> {
@@ -242,6 +250,15 @@ fn close_idle_channel(channels: &mut HashMap<NodeId, PooledChannel>, now: Instan
     let idle = channels.values().filter(|pooled| pooled.is_idle(now));
     let node_id = idle.min_by_key(|pooled| pooled.used_at).map(|pooled| pooled.node.id);
     node_id.and_then(|node_id| channels.remove(&node_id)).is_some()
+}
+
+/// The connection is not pooled, so a slow reader delays no other request.
+pub(crate) async fn connect_for_subscription(
+    node: &NodeIdentity,
+    key: &Signer,
+) -> Result<Connection, NodeError> {
+    let connection = connect_framed(node, key, FRAMED_READ_PROTOCOL).await?;
+    connection.ok_or_else(|| NodeError::Unavailable("it serves reads only through gRPC".into()))
 }
 
 /// Resolves to `None` if the node lacks `protocol`.

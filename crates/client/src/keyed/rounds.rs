@@ -1,145 +1,264 @@
 //! The task of a keyed writer. Each round looks up the waiting keys, and appends the absent ones.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
+use std::pin::pin;
 use std::time::Duration;
 
-use nuvale_types::envelope::MAX_LOOKUP_KEYS;
+use foldhash::HashSet;
+use nuvale_flow::Timestamp;
 use nuvale_types::{StreamHead, StreamKey};
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::lookup::{Lookup, LookupLength};
+use super::pipeline::Pipeline;
+use super::recent_keys::RecentKeys;
 use super::repeats::resolve_repeats;
 use super::request::{KeyedEntry, KeyedRequest, RoundFailure, Stage, convert_unsent_error};
+use super::turns::{MAX_YIELD_DURATION, Turns};
 use crate::clock::read_time;
-use crate::{AppendError, Client, Error, Rejection, StreamOptions, StreamWriter};
+use crate::{AppendError, Client, CommittedEntry, Error, Rejection, StreamOptions, StreamWriter};
 
-/// What a writer has in flight at most. Nodes charge a member for the bytes of a round that fails.
-const MAX_ROUND_BYTES: usize = 4 << 20;
-/// After this many failed rounds in a row, a quorum states the head, so that no node can keep it outdated.
-const MAX_UNCONFIRMED_CONFLICTS: u32 = 3;
-const MIN_YIELD_DURATION: Duration = Duration::from_millis(1);
-/// The longest wait for another writer's turn.
-const MAX_YIELD_DURATION: Duration = Duration::from_millis(200);
+/// While rounds are in flight, the next starts after at most this long. Each costs `max_faulty + 1` requests.
+const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(24);
+/// It starts earlier once about this many entries have arrived.
+const FULL_ROUND_LENGTH: u32 = 64;
+
+type Requests = mpsc::UnboundedReceiver<KeyedRequest>;
 
 pub(super) struct Rounds {
     client: Client,
     stream: StreamKey,
     waiting: VecDeque<KeyedRequest>,
+    /// Whether the last round has reached a limit.
+    has_backlog: bool,
+    /// They have failed because of another entry, and precede `waiting` once the pipeline is empty.
+    retried: Vec<KeyedRequest>,
+    pipeline: Pipeline,
+    recent_keys: RecentKeys,
+    turns: Turns,
     /// Opened for the first absent key.
     writer: Option<StreamWriter>,
-    /// The stream has at least this length. Absent before the first lookup.
+    /// The stream has at least this length, which covers every receipt. Absent before the first lookup.
     known_length: Option<u64>,
-    conflict_count: u32,
-    /// How many committed rounds in a row have followed an entry of another writer.
-    shared_turn_count: u64,
-    /// Until then, the next round waits for a commit of another writer.
-    yield_end: Option<Instant>,
+    /// Of the newest entry in the pipeline.
+    last_deadline: Timestamp,
+    last_round_time: Instant,
+    next_round_time: Instant,
     failure: RoundFailure,
 }
 
 impl Rounds {
     pub fn new(client: Client, stream: StreamKey, failure: RoundFailure) -> Self {
-        let (waiting, writer, known_length, conflict_count, yield_end) = Default::default();
+        let (waiting, retried, pipeline, turns, writer, known_length) = Default::default();
         Self {
             client,
             stream,
             waiting,
+            has_backlog: false,
+            retried,
+            pipeline,
+            recent_keys: RecentKeys::default(),
+            turns,
             writer,
             known_length,
-            conflict_count,
-            shared_turn_count: 0,
-            yield_end,
+            last_deadline: Timestamp::ZERO,
+            last_round_time: Instant::now(),
+            next_round_time: Instant::now(),
             failure,
         }
     }
 
     /// Ends once all senders are dropped and every entry has its outcome.
-    pub async fn run(mut self, mut requests: mpsc::UnboundedReceiver<KeyedRequest>) {
+    pub async fn run(mut self, mut requests: Requests) {
         loop {
-            if self.waiting.is_empty() {
-                let Some(request) = requests.recv().await else { return };
-                self.waiting.push_back(request);
-            }
-            if let Some(wait) =
-                self.yield_end.take().and_then(|end| end.checked_duration_since(Instant::now()))
-            {
-                self.client.wait_for_keyed_entry(self.known_length.unwrap_or(0), wait).await;
+            self.wait_for_overlap_or_outcomes(&mut requests).await;
+            if self.pipeline.is_empty() {
+                if std::mem::take(&mut self.pipeline.must_drain)
+                    || !self.turns.allows_overlap(self.has_backlog)
+                {
+                    self.recent_keys.clear();
+                }
+                let length = self.known_length.unwrap_or(0);
+                if self.turns.take_owed_turn() {
+                    // No faulty node can end this wait early.
+                    let lookup =
+                        self.client.look_up_keys([].into_iter(), LookupLength::AtLeast(length + 1));
+                    timeout(MAX_YIELD_DURATION, Box::pin(lookup)).await.ok();
+                }
+                let retried = std::mem::take(&mut self.retried);
+                self.requeue_requests(retried);
+                if self.waiting.is_empty() {
+                    let Some(request) = requests.recv().await else { return };
+                    self.waiting.push_back(request);
+                }
+                if let Some(wait) = self.turns.take_yield_duration() {
+                    self.recent_keys.clear();
+                    Box::pin(self.client.wait_for_keyed_entry(length, wait)).await;
+                }
             }
             self.waiting.extend(std::iter::from_fn(|| requests.try_recv().ok()));
             let round = self.take_round();
+            self.schedule_next_round(round.len());
             if !round.is_empty() {
                 self.run_round(round).await;
             }
         }
     }
 
-    fn take_round(&mut self) -> Vec<KeyedRequest> {
-        let (mut round, mut round_bytes, now) = (Vec::new(), 0, read_time());
-        while round.len() < MAX_LOOKUP_KEYS
-            && round_bytes < MAX_ROUND_BYTES
-            && let Some(request) = self.waiting.pop_front()
-        {
-            if let Some(request) = request.enter_stage(Stage::Waiting, now) {
-                round_bytes += request.stored.len();
-                round.push(request);
+    /// Returns once the pipeline is empty, or a round is due that may follow those in it.
+    async fn wait_for_overlap_or_outcomes(&mut self, requests: &mut Requests) {
+        let mut timer = pin!(sleep_until(self.next_round_time));
+        while !self.pipeline.is_empty() {
+            let may_overlap =
+                self.pipeline.accepts_round() && self.turns.allows_overlap(self.has_backlog);
+            let has_waiting = !self.waiting.is_empty();
+            tokio::select! {
+                biased;
+                Some((request, outcome)) = self.pipeline.take_outcome() => {
+                    self.handle_outcome(request, outcome)
+                }
+                Some(request) = requests.recv(), if may_overlap && !has_waiting => {
+                    self.waiting.push_back(request)
+                }
+                () = &mut timer, if may_overlap && has_waiting => return,
             }
         }
+    }
+
+    fn schedule_next_round(&mut self, round_length: usize) {
+        let now = Instant::now();
+        let fill_duration =
+            ((now - self.last_round_time) * FULL_ROUND_LENGTH).checked_div(round_length as u32);
+        self.next_round_time = now + MAX_ROUND_INTERVAL.min(fill_duration.unwrap_or(Duration::MAX));
+        if self.has_backlog {
+            self.next_round_time = now;
+        }
+        self.last_round_time = now;
+    }
+
+    /// No key of the result is recent, or in the pipeline. The latter waits for that entry's outcome.
+    fn take_round(&mut self) -> Vec<KeyedRequest> {
+        let (mut round, mut deferred) = (Vec::with_capacity(self.waiting.len()), Vec::new());
+        let (mut round_bytes, mut repeats, now) = (0, Vec::new(), read_time());
+        self.recent_keys.remove_old_keys(Instant::now());
+        while round.len() < self.turns.get_max_round_length()
+            && round_bytes < self.pipeline.get_free_bytes()
+            && let Some(request) = self.waiting.pop_front()
+        {
+            match request.enter_stage(Stage::Waiting, now) {
+                Some(request) if self.pipeline.has_key(&request.digest) => deferred.push(request),
+                Some(request)
+                    if let Some(sequence) = self.recent_keys.find_sequence(&request.digest) =>
+                {
+                    repeats.push((sequence, request))
+                }
+                Some(request) => {
+                    round_bytes += request.stored.len();
+                    round.push(request);
+                }
+                None => {}
+            }
+        }
+        self.has_backlog = !self.waiting.is_empty();
+        self.requeue_requests(deferred);
+        self.spawn_repeats(repeats);
         round
     }
 
-    async fn look_up_round(&self, round: &[KeyedRequest]) -> Result<Lookup, Error> {
+    /// Each request has the sequence number of its key.
+    fn spawn_repeats(&self, repeats: Vec<(u64, KeyedRequest)>) {
+        if !repeats.is_empty() {
+            let now = read_time();
+            let repeats = repeats.into_iter().filter_map(|(sequence, request)| {
+                Some((sequence, request.enter_stage(Stage::Repeating, now)?))
+            });
+            tokio::spawn(resolve_repeats(self.client.clone(), self.stream, repeats.collect()));
+        }
+    }
+
+    /// Handles the pipeline's outcomes in the meantime.
+    async fn look_up_round(
+        &mut self,
+        round: &[KeyedRequest],
+        own_start: Option<u64>,
+    ) -> Result<Lookup, Error> {
+        let (client, stream) = (self.client.clone(), self.stream);
         let known_length = self.known_length.unwrap_or(0);
-        let length = match self.conflict_count < MAX_UNCONFIRMED_CONFLICTS {
-            true => LookupLength::AtLeast(known_length),
-            false => LookupLength::Exactly(
-                Box::pin(self.client.find_stream_length(self.stream)).await?.max(known_length),
-            ),
-        };
-        self.client.look_up_keys(round.iter().map(|request| request.digest), length).await
+        let age = (read_time() + client.0.options.timeout).saturating_sub(round[0].deadline);
+        let turn_request_id = self.turns.request_turn_if_starved(age);
+        let mut lookup = pin!(async {
+            let length = match (own_start, turn_request_id) {
+                (Some(length), _) => LookupLength::AnyFrom(length),
+                (None, None) => LookupLength::AtLeast(known_length),
+                // A quorum states the head, so that no node can keep it outdated.
+                (None, Some(request_id)) => {
+                    client.request_turn(request_id);
+                    let length = Box::pin(client.find_stream_length(stream)).await?;
+                    LookupLength::Exactly(length.max(known_length))
+                }
+            };
+            client.look_up_keys(round.iter().map(|request| request.digest), length).await
+        });
+        loop {
+            tokio::select! {
+                biased;
+                Some((request, outcome)) = self.pipeline.take_outcome() => {
+                    self.handle_outcome(request, outcome)
+                }
+                result = &mut lookup => return result,
+            }
+        }
     }
 
     async fn run_round(&mut self, round: Vec<KeyedRequest>) {
+        // The writer knows every key from this length on, so the round needs no head to follow them.
+        let own_start = self.recent_keys.find_first_sequence();
+        let own_start = own_start.or(self.known_length.filter(|_| !self.pipeline.is_empty()));
         let started_at = Instant::now();
-        let Lookup { head, matches } = match self.look_up_round(&round).await {
+        let lookup = match self.look_up_round(&round, own_start).await {
             Ok(lookup) => lookup,
             Err(error) => return self.fail_requests(round, &error),
         };
-        let lookup_duration = started_at.elapsed();
-        let has_other_writer = self.conflict_count > 0
-            || self.known_length.is_some_and(|length| length < head.next_sequence);
-        self.known_length = Some(head.next_sequence);
+        self.turns.record_turn_requests(&lookup.turn_request_ids);
+        let head = own_start.is_none().then_some(lookup.answer.head);
+        let own_end = self.known_length.map(|length| length + self.pipeline.count_entries());
+        let is_stream_longer = own_end.is_some_and(|end| end < lookup.answer.head.next_sequence);
+        self.pipeline.must_drain |= is_stream_longer && head.is_none();
+        self.known_length = head.map(|head| head.next_sequence).or(self.known_length);
 
-        let (mut matches, mut digests) = (matches.into_iter().peekable(), HashSet::new());
-        let (mut repeats, mut absent, mut duplicates) = (Vec::new(), Vec::new(), Vec::new());
-        let now = read_time();
+        let absent = self.remove_known_keys(round, &lookup);
+        if self.pipeline.must_drain {
+            self.requeue_requests(absent);
+        } else if absent.is_empty() {
+            self.turns.record_round_of_repeats();
+        } else {
+            self.turns.record_round(is_stream_longer, started_at);
+            self.append_round(head, absent).await;
+        }
+    }
+
+    /// Resolves the repeats of `round`, and requeues each later request for one key. Returns the others.
+    fn remove_known_keys(
+        &mut self,
+        round: Vec<KeyedRequest>,
+        lookup: &Lookup,
+    ) -> Vec<KeyedRequest> {
+        let mut matches = lookup.answer.matches.iter().peekable();
+        let (mut absent, mut digests) = (Vec::with_capacity(round.len()), HashSet::default());
+        let (mut repeats, mut duplicates) = (Vec::new(), Vec::new());
+        digests.reserve(round.len());
         for (index, request) in (0..).zip(round) {
             match matches.next_if(|it| it.key_index == index) {
-                Some(found) => repeats.extend(
-                    request.enter_stage(Stage::Repeating, now).map(|it| (found.sequence, it)),
-                ),
+                Some(found) => repeats.push((found.sequence, request)),
                 None if digests.insert(request.digest) => absent.push(request),
                 None => duplicates.push(request),
             }
         }
-        if !repeats.is_empty() {
-            tokio::spawn(resolve_repeats(self.client.clone(), self.stream, repeats));
-        }
+        self.turns.record_repeats(repeats.len());
+        self.spawn_repeats(repeats);
         self.requeue_requests(duplicates);
-        if absent.is_empty() {
-            // Otherwise a writer that only repeats another's keys would ask a quorum for every round.
-            self.conflict_count = 0;
-        } else if self.append_after(head, absent).await {
-            self.shared_turn_count = if has_other_writer { self.shared_turn_count + 1 } else { 0 };
-            // Otherwise both writers would sign on the new head, and one of them in vain. A writer that has
-            // appeared once may have no further entry, so it gets only the time to submit first.
-            let duration = match self.shared_turn_count {
-                0 => return,
-                1 => MIN_YIELD_DURATION + lookup_duration,
-                _ => 2 * started_at.elapsed(),
-            };
-            self.yield_end = Some(Instant::now() + MAX_YIELD_DURATION.min(duration));
-        }
+        absent
     }
 
     fn requeue_requests(&mut self, requests: Vec<KeyedRequest>) {
@@ -157,39 +276,41 @@ impl Rounds {
         &mut self,
         head: StreamHead,
         requests: &[KeyedRequest],
-    ) -> Result<&StreamWriter, Error> {
-        let (client, max_length) = (&self.client, requests.iter().map(|it| it.stored.len()).max());
-        Box::pin(
-            client
-                .fetch_epochs_until(|| max_length <= Some(client.cluster().get_max_entry_bytes())),
-        )
-        .await?;
-        let writer = match self.writer.take() {
-            Some(writer) => writer,
-            None => {
-                let first_sequence = Some(head.next_sequence);
-                let options =
-                    StreamOptions { first_sequence, accepts_envelopes: true, ..Default::default() };
-                Box::pin(client.start_writer(self.stream, head, true, options)).await?
-            }
-        };
-        Ok(self.writer.insert(writer))
+    ) -> Result<(), Error> {
+        let client = &self.client;
+        let max_length = requests.iter().map(|request| request.stored.len()).max();
+        let is_allowed = || max_length <= Some(client.cluster().get_max_entry_bytes());
+        if !is_allowed() {
+            Box::pin(client.fetch_epochs_until(is_allowed)).await?;
+        }
+        if self.writer.is_none() {
+            let first_sequence = Some(head.next_sequence);
+            let options =
+                StreamOptions { first_sequence, accepts_envelopes: true, ..Default::default() };
+            self.writer =
+                Some(Box::pin(client.start_writer(self.stream, head, true, options)).await?);
+        }
+        Ok(())
     }
 
-    /// The keys of `requests` are distinct, and absent up to `head`. Returns whether an entry has committed.
-    async fn append_after(&mut self, head: StreamHead, mut requests: Vec<KeyedRequest>) -> bool {
-        let client = self.client.clone();
-        let writer = match self.prepare_writer(head, &requests).await {
-            Ok(writer) => writer,
-            Err(error) => {
-                self.fail_requests(requests, &error);
-                return false;
-            }
-        };
-        let limit = client.cluster().get_max_entry_bytes();
+    /// The keys of `requests` are distinct. They are absent up to `head`, or else up to the end of the pipeline.
+    async fn append_round(&mut self, head: Option<StreamHead>, mut requests: Vec<KeyedRequest>) {
+        if let Some(head) = head
+            && let Err(error) = self.prepare_writer(head, &requests).await
+        {
+            return self.fail_requests(requests, &error);
+        }
+        let limit = self.client.cluster().get_max_entry_bytes();
         for request in requests.extract_if(.., |request| request.stored.len() > limit) {
             let length = request.stored.len();
-            request.send_outcome(Err(Rejection::TooLarge { length, limit }.into()));
+            match head {
+                Some(_) => request.send_outcome(Err(Rejection::TooLarge { length, limit }.into())),
+                // The search for a higher limit would delay the pipeline's outcomes.
+                None => {
+                    self.pipeline.must_drain = true;
+                    self.retried.push(request);
+                }
+            }
         }
         let now = read_time();
         let mut requests = Vec::from_iter(
@@ -197,32 +318,40 @@ impl Rounds {
         );
         // Concurrent callers and requeued entries are slightly out of order.
         requests.sort_by_key(|request| request.deadline);
-        let outcomes =
-            writer.append_after(head, requests.iter().map(|it| (it.stored.clone(), it.deadline)));
-        let (mut retried, mut has_committed) = (Vec::new(), false);
-        for (request, outcome) in requests.into_iter().zip(outcomes) {
-            match outcome.await {
-                Ok(entry) => {
-                    (self.known_length, self.conflict_count, has_committed) =
-                        (Some(entry.sequence + 1), 0, true);
-                    request.send_outcome(Ok(KeyedEntry { entry, is_repeat: false }));
-                }
-                Err(AppendError::Rejected(Rejection::SequenceConflict { sequence, .. })) => {
-                    (self.known_length, self.conflict_count) =
-                        (Some(sequence + 1), self.conflict_count + 1);
-                    retried.extend(request.enter_stage(Stage::Waiting, read_time()));
-                }
-                Err(AppendError::Rejected(Rejection::EarlierEntryRejected)) => {
-                    retried.extend(request.enter_stage(Stage::Waiting, read_time()))
-                }
-                Err(AppendError::Rejected(Rejection::NotSent(error))) => {
-                    self.fail_requests([request], &error)
-                }
-                Err(error) => request.send_outcome(Err(error)),
+        let min_deadline = if head.is_some() { Timestamp::ZERO } else { self.last_deadline };
+        self.last_deadline =
+            requests.last().map_or(min_deadline, |it| it.deadline.max(min_deadline));
+        let entries = requests.iter().map(|it| (it.stored.clone(), it.deadline.max(min_deadline)));
+        let writer = self.writer.as_ref().expect("the first round has a head");
+        let outcomes = writer.append_after(head, entries);
+        self.pipeline.push_round(requests, outcomes);
+    }
+
+    fn handle_outcome(
+        &mut self,
+        request: KeyedRequest,
+        outcome: Result<CommittedEntry, AppendError>,
+    ) {
+        match outcome {
+            Ok(entry) => {
+                self.known_length = Some(entry.sequence + 1);
+                self.recent_keys.push_key(request.digest, entry.sequence, self.last_round_time);
+                self.turns.record_commit();
+                *self.failure.lock() = None;
+                request.send_outcome(Ok(KeyedEntry { entry, is_repeat: false }));
             }
+            Err(AppendError::Rejected(Rejection::SequenceConflict { sequence, .. })) => {
+                self.known_length = Some(sequence + 1);
+                self.turns.record_conflict();
+                self.retried.extend(request.enter_stage(Stage::Waiting, read_time()));
+            }
+            Err(AppendError::Rejected(Rejection::EarlierEntryRejected)) => {
+                self.retried.extend(request.enter_stage(Stage::Waiting, read_time()))
+            }
+            Err(AppendError::Rejected(Rejection::NotSent(error))) => {
+                self.fail_requests([request], &error)
+            }
+            Err(error) => request.send_outcome(Err(error)),
         }
-        self.failure.lock().take_if(|_| has_committed);
-        self.requeue_requests(retried);
-        has_committed
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use nuvale_flow::get_max_transfer_duration;
-use nuvale_types::NodeId;
+use nuvale_types::{Committee, NodeId};
 use tokio::sync::mpsc;
 
 use crate::client::Node;
@@ -17,7 +17,7 @@ use crate::{Client, Error, NodeError};
 mod tests;
 
 /// How long the nodes that were asked may take before further ones are probed, within the retry budget.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
+pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl Client {
     /// Like [`Client::collect_answers`], and starts again if a new epoch may have removed the nodes that it asked.
@@ -49,15 +49,24 @@ impl Client {
         mut record_answer: impl FnMut(NodeId, T),
     ) -> Result<(), Error> {
         let (committee, mut node_ids) = (self.cluster().get_committee(), Vec::new());
-        // `max_faulty` bounds the faults of the voting nodes alone.
-        let has_voter_answered = origin.is_some_and(|origin| committee.get_voter(origin).is_ok());
-        let required_count = committee.quorums().max_faulty + usize::from(!has_voter_answered);
+        let required_count = count_required_answers(&committee, origin);
         let record_answer = |node_id, answer| {
             record_answer(node_id, answer);
             node_ids.push(node_id);
             node_ids.clone()
         };
         self.collect_confirmations(origin, required_count, attempt, record_answer).await
+    }
+
+    /// The nodes that [`Client::collect_answers`] would ask first. Returns `None` if `committee` has been replaced.
+    pub(crate) fn select_witnesses(
+        &self,
+        committee: &Committee,
+        origin: NodeId,
+    ) -> Option<Vec<NodeId>> {
+        let mut node_ids = self.list_confirming_nodes(Some(origin));
+        node_ids.truncate(count_required_answers(committee, Some(origin)));
+        (self.cluster().get_committee().epoch() == committee.epoch()).then_some(node_ids)
     }
 
     /// Asks voting nodes other than `origin` until `required_count` of them agree. `record_answer`
@@ -141,7 +150,8 @@ impl Client {
         let (committee, health, now) =
             (self.cluster().get_committee(), self.cluster().health(), read_time());
         let voters = &committee.configuration().nodes;
-        let first_id = origin.unwrap_or(voters[self.get_client_id() as usize % voters.len()].id);
+        let default_index = self.0.router.get_default_index(self.get_client_id(), voters.len());
+        let first_id = origin.unwrap_or(voters[default_index].id);
         let mut node_ids = Vec::from_iter(voters.iter().map(|node| node.id));
         node_ids.retain(|&node_id| Some(node_id) != origin);
         let slow_nodes = self.0.router.list_slow_nodes(now);
@@ -152,6 +162,12 @@ impl Client {
         });
         node_ids
     }
+}
+
+/// How many voting nodes must answer besides `origin`. `max_faulty` bounds the faults of the voting nodes alone.
+fn count_required_answers(committee: &Committee, origin: Option<NodeId>) -> usize {
+    let has_voter_answered = origin.is_some_and(|origin| committee.get_voter(origin).is_ok());
+    committee.quorums().max_faulty + usize::from(!has_voter_answered)
 }
 
 /// Returns `later`, unless that would replace a node's stated cause with a lack of responses.

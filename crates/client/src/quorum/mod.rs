@@ -13,4 +13,5 @@ mod lag_check;
 mod rounds;
 mod voters;
 
+pub(crate) use self::confirmations::CONFIRMATION_TIMEOUT;
 pub(crate) use self::rounds::QuorumAccess;

@@ -143,16 +143,18 @@ impl Client {
     ) -> Result<Q::Page, Error> {
         self.limit_unlinked_checkpoints().await?;
         let is_long_poll = query.get_min_size() > self.get_highest_checkpoint().size;
-        let wait = if is_long_poll { self.get_long_poll_wait() } else { Duration::ZERO };
         let read = |node: Node| async move { Ok((node.id, node.read_page(query, request).await?)) };
         let started_at = Instant::now();
-        let (origin, page) = self.retry_with_wait(wait, read).await?;
+        let (origin, page) = match is_long_poll {
+            true => self.retry_with_wait(self.get_long_poll_wait(), read).await?,
+            false => self.retry_on_free_node(read).await?,
+        };
         let page = VerifiedPage { page, origin, started_at, is_long_poll };
         query.check_completeness(self, request, page).await
     }
 
     /// Leaves time for further nodes, because one that is cut off looks like an idle ledger.
-    fn get_long_poll_wait(&self) -> Duration {
+    pub(super) fn get_long_poll_wait(&self) -> Duration {
         LONG_POLL_WAIT.min(self.0.options.timeout / 4)
     }
 }

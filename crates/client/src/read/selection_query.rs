@@ -6,7 +6,7 @@ use nuvale_api::decode_hashes;
 use nuvale_api::proto::{self, select_entries_request::Selector};
 use nuvale_flow::get_queue_cost;
 use nuvale_types::merkle::{Frontier, InclusionProver, RangeProof};
-use nuvale_types::{ClientRole, Entry, MemberId, NodeId, Position, Receipt};
+use nuvale_types::{ClientRole, Entry, MemberId, NodeId, Position, Receipt, VerifiedCertificate};
 
 use super::query::{PageRequest, Query, VerifiedPage};
 use super::times::require_size;
@@ -30,6 +30,8 @@ pub(super) struct SelectedPage {
     pub end_position: u64,
     /// Whether that is the end of the node's ledger.
     pub is_at_tip: bool,
+    pub origin: NodeId,
+    pub certificate: VerifiedCertificate,
 }
 
 impl SelectionQuery {
@@ -42,6 +44,94 @@ impl SelectionQuery {
                     && (entry.member_id == id || fields.has_recipient(id))
             }
             (Selector::Reference(reference), _) => fields.reference == Some(reference),
+        })
+    }
+
+    pub fn build_request(
+        &self,
+        node: &Node,
+        known: &TrustedCheckpoint,
+        request: PageRequest,
+    ) -> proto::SelectEntriesRequest {
+        let freshness = node.build_freshness(known, self.get_min_size());
+        proto::SelectEntriesRequest {
+            freshness: Some(proto::Freshness { min_size: self.min_size, ..freshness }),
+            selector: Some(self.selector.clone()),
+            from_position: request.start,
+            until_position: request.range_end,
+            max_count: request.max_count,
+            awaits_entry: self.awaits_entry,
+            accepts_omitted_proof: known.can_link_later(),
+            ..Default::default()
+        }
+    }
+
+    /// See [`Query::verify_page`].
+    pub async fn verify_selection(
+        &self,
+        node: &Node,
+        known: &TrustedCheckpoint,
+        request: PageRequest,
+        response: proto::SelectEntriesResponse,
+    ) -> Result<SelectedPage, NodeError> {
+        let base = known.get_proof_base(response.omits_consistency_proof);
+        let min_size = self.min_size.max(known.checkpoint.size);
+        let certificate = node.verify_prefix(response.prefix, &base, min_size).await?;
+        let (checkpoint, end_position) = (certificate.checkpoint(), response.end_position);
+        let (format, role) = (node.client.cluster().get_envelope_format(), node.client.find_role());
+        let (mut leaves, mut unread) = (Vec::new(), request.start..end_position);
+        for run in response.runs {
+            for (index, entry) in run.entries.into_iter().enumerate() {
+                let position = Position(run.first_position.saturating_add(index as u64));
+                let entry = Entry::try_from(entry)?;
+                let (leaf_hash, entry) =
+                    (entry.compute_leaf_hash(), format.split_envelope(position, entry));
+                if !unread.contains(&position.0) || !self.matches_entry(role, &entry) {
+                    return Err(NodeError::from_violation(format!(
+                        "the entry at position {position} was not requested"
+                    )));
+                }
+                unread.start = position.0 + 1;
+                leaves.push((position, leaf_hash, entry));
+            }
+        }
+        let available_end = request.range_end.min(checkpoint.size);
+        let ends_at_last_entry =
+            !leaves.is_empty() && unread.is_empty() && end_position < available_end;
+        if !(end_position == available_end || ends_at_last_entry)
+            || leaves.len() as u64 > request.max_count
+        {
+            return Err(NodeError::from_violation(format!(
+                "the page has {} entries and end_position {end_position}, expected up to {} and {available_end}",
+                leaves.len(),
+                request.max_count
+            )));
+        }
+        let mut receipts = Vec::with_capacity(leaves.len());
+        if !leaves.is_empty() {
+            let runs =
+                leaves.iter().map(|(position, hash, _)| (position.0, std::slice::from_ref(hash)));
+            let proof = RangeProof { hashes: decode_hashes(&response.range_proof)? };
+            let tree = proof.verify(Frontier::default(), runs, checkpoint)?;
+            let mut prover = InclusionProver::new(&tree, checkpoint.size);
+            receipts.extend(
+                leaves.into_iter().map(|(position, _, entry)| Receipt {
+                    position,
+                    entry,
+                    inclusion_proof: prover
+                        .prove_leaf(position.0)
+                        .expect("the verified tree holds the entry's path"),
+                    certificate: certificate.as_shared().clone(),
+                }),
+            );
+        }
+        let is_at_tip = end_position == checkpoint.size;
+        Ok(SelectedPage {
+            receipts,
+            end_position: end_position.max(request.start),
+            is_at_tip,
+            origin: node.id,
+            certificate,
         })
     }
 
@@ -96,17 +186,7 @@ impl Query for SelectionQuery {
         known: &TrustedCheckpoint,
         request: PageRequest,
     ) -> Result<Self::Response, NodeError> {
-        let freshness = node.build_freshness(known, self.get_min_size());
-        let request = proto::SelectEntriesRequest {
-            freshness: Some(proto::Freshness { min_size: self.min_size, ..freshness }),
-            selector: Some(self.selector.clone()),
-            from_position: request.start,
-            until_position: request.range_end,
-            max_count: request.max_count,
-            requests_count: false,
-            awaits_entry: self.awaits_entry,
-            accepts_omitted_proof: known.can_link_later(),
-        };
+        let request = self.build_request(node, known, request);
         node.send_select_entries(request).await
     }
 
@@ -117,59 +197,7 @@ impl Query for SelectionQuery {
         request: PageRequest,
         response: Self::Response,
     ) -> Result<SelectedPage, NodeError> {
-        let base = known.get_proof_base(response.omits_consistency_proof);
-        let min_size = self.min_size.max(known.checkpoint.size);
-        let certificate = node.verify_prefix(response.prefix, &base, min_size).await?;
-        let (checkpoint, end_position) = (certificate.checkpoint(), response.end_position);
-        let (format, role) = (node.client.cluster().get_envelope_format(), node.client.find_role());
-        let (mut leaves, mut unread) = (Vec::new(), request.start..end_position);
-        for run in response.runs {
-            for (index, entry) in run.entries.into_iter().enumerate() {
-                let position = Position(run.first_position.saturating_add(index as u64));
-                let entry = Entry::try_from(entry)?;
-                let (leaf_hash, entry) =
-                    (entry.compute_leaf_hash(), format.split_envelope(position, entry));
-                if !unread.contains(&position.0) || !self.matches_entry(role, &entry) {
-                    return Err(NodeError::from_violation(format!(
-                        "the entry at position {position} was not requested"
-                    )));
-                }
-                unread.start = position.0 + 1;
-                leaves.push((position, leaf_hash, entry));
-            }
-        }
-        let available_end = request.range_end.min(checkpoint.size);
-        let ends_at_last_entry =
-            !leaves.is_empty() && unread.is_empty() && end_position < available_end;
-        if !(end_position == available_end || ends_at_last_entry)
-            || leaves.len() as u64 > request.max_count
-        {
-            return Err(NodeError::from_violation(format!(
-                "the page has {} entries and end_position {end_position}, expected up to {} and {available_end}",
-                leaves.len(),
-                request.max_count
-            )));
-        }
-        let mut receipts = Vec::with_capacity(leaves.len());
-        if !leaves.is_empty() {
-            let runs =
-                leaves.iter().map(|(position, hash, _)| (position.0, std::slice::from_ref(hash)));
-            let proof = RangeProof { hashes: decode_hashes(&response.range_proof)? };
-            let tree = proof.verify(Frontier::default(), runs, checkpoint)?;
-            let mut prover = InclusionProver::new(&tree, checkpoint.size);
-            receipts.extend(
-                leaves.into_iter().map(|(position, _, entry)| Receipt {
-                    position,
-                    entry,
-                    inclusion_proof: prover
-                        .prove_leaf(position.0)
-                        .expect("the verified tree holds the entry's path"),
-                    certificate: certificate.as_shared().clone(),
-                }),
-            );
-        }
-        let is_at_tip = end_position == checkpoint.size;
-        Ok(SelectedPage { receipts, end_position: end_position.max(request.start), is_at_tip })
+        self.verify_selection(node, known, request, response).await
     }
 
     /// Replaces a page that omits an entry with one that covers no position.
@@ -202,6 +230,7 @@ impl Query for SelectionQuery {
                 receipts: Vec::new(),
                 end_position: request.start,
                 is_at_tip: false,
+                ..page
             }),
         }
     }

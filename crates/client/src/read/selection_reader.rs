@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use nuvale_api::proto::select_entries_request::Selector;
+use nuvale_flow::Backoff;
 use nuvale_types::envelope::check_label;
 use nuvale_types::limits::MAX_READ_LEAVES;
 use nuvale_types::{MemberId, Position, Receipt};
@@ -13,11 +14,16 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::position_search::PositionSearch;
 use super::query::PageRequest;
 use super::selection_query::SelectionQuery;
+use super::subscription::Subscription;
 use super::times::TimeRange;
 use crate::{Client, Error};
 
 /// A follower that has caught up starts a request at most this often. Each costs `max_faulty + 1` answers.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(8);
+/// After a subscription has ended, the next starts no earlier than this. The delay restarts after one that lasted.
+const SUBSCRIPTION_BACKOFF: Backoff =
+    Backoff::new(Duration::from_secs(1), LASTING_SUBSCRIPTION_DURATION);
+const LASTING_SUBSCRIPTION_DURATION: Duration = Duration::from_secs(60);
 
 impl Client {
     /// Reads the receipts of the entries within `times` that name `member_id` as a recipient, from
@@ -66,6 +72,13 @@ pub struct SelectionReader {
     /// What remains to be read. Absent before the first page.
     ranges: Option<VecDeque<Range<u64>>>,
     next_request_time: Option<Instant>,
+    /// Delivers the last range of a follower, since that time.
+    subscription: Option<(Subscription, Instant)>,
+    /// Precede the remaining ranges.
+    pushed_receipts: Vec<Receipt>,
+    /// The subscriptions in a row that have ended early.
+    ended_subscription_count: u32,
+    next_subscription_time: Instant,
 }
 
 impl SelectionReader {
@@ -80,6 +93,10 @@ impl SelectionReader {
             search: None,
             ranges: None,
             next_request_time: None,
+            subscription: None,
+            pushed_receipts: Vec::new(),
+            ended_subscription_count: 0,
+            next_subscription_time: Instant::now(),
         }
     }
 
@@ -122,7 +139,10 @@ impl SelectionReader {
             self.ranges = Some(Box::pin(self.find_ranges()).await?);
         }
         loop {
-            let receipts = self.read_found_ranges(max_count).await?;
+            let mut receipts = self.receive_pushed_receipts(max_count).await;
+            if receipts.is_empty() {
+                receipts = Box::pin(self.read_found_ranges(max_count)).await?;
+            }
             let Some(search) = self.search.filter(|_| receipts.is_empty() && max_count > 0) else {
                 return Ok(receipts);
             };
@@ -132,6 +152,32 @@ impl SelectionReader {
             let (ranges, later_search) = Box::pin(search.find_ranges(&self.client)).await?;
             (self.ranges, self.search) = (Some(ranges.into()), later_search);
         }
+    }
+
+    /// Returns no receipt without a subscription.
+    async fn receive_pushed_receipts(&mut self, max_count: u64) -> Vec<Receipt> {
+        if self.pushed_receipts.is_empty()
+            && max_count > 0
+            && let Some((subscription, started_at)) = &mut self.subscription
+        {
+            match subscription.receive_page().await {
+                Some((receipts, end_position)) => {
+                    self.ranges = Some(VecDeque::from_iter(Some(end_position..u64::MAX)));
+                    self.pushed_receipts = receipts;
+                }
+                None => {
+                    let has_lasted = started_at.elapsed() >= LASTING_SUBSCRIPTION_DURATION;
+                    let level = if has_lasted { 0 } else { self.ended_subscription_count };
+                    self.next_subscription_time =
+                        Instant::now() + SUBSCRIPTION_BACKOFF.get_delay(level);
+                    (self.subscription, self.ended_subscription_count) =
+                        (None, level.saturating_add(1));
+                }
+            }
+        }
+        let count = max_count.min(self.pushed_receipts.len() as u64);
+        let later_receipts = self.pushed_receipts.split_off(count as usize);
+        std::mem::replace(&mut self.pushed_receipts, later_receipts)
     }
 
     async fn read_found_ranges(&mut self, max_count: u64) -> Result<Vec<Receipt>, Error> {
@@ -170,6 +216,14 @@ impl SelectionReader {
             range.start = page.end_position;
             self.next_request_time = page.is_at_tip.then_some(started_at + FOLLOW_INTERVAL);
             if !page.receipts.is_empty() {
+                if self.is_following && page.is_at_tip && started_at >= self.next_subscription_time
+                {
+                    let (client, query) =
+                        (self.client.clone(), SelectionQuery { awaits_entry: true, ..query });
+                    let subscription =
+                        Subscription::try_start(client, query, page.origin, range.start);
+                    self.subscription = subscription.zip(Some(started_at));
+                }
                 return Ok(page.receipts);
             }
         }

@@ -37,6 +37,17 @@ impl Client {
         self.run_attempts(Target::Default, wait, attempt).await
     }
 
+    /// Like [`Client::retry`], and starts at another node while the default one has several reads of this client.
+    pub(crate) async fn retry_on_free_node<T, Attempt: Future<Output = Result<T, NodeError>>>(
+        &self,
+        attempt: impl Fn(Node) -> Attempt,
+    ) -> Result<T, Error> {
+        self.locate_node(self.0.options.pinned_node).await?;
+        let lane_count = 1 + self.cluster().get_committee().quorums().max_faulty;
+        let lane = self.0.read_lanes.enter_lane(lane_count);
+        self.run_attempts(Target::AfterDefault(lane.index), Duration::ZERO, attempt).await
+    }
+
     /// Like [`Client::retry`], and starts at the node that the stream's writer prefers.
     pub(crate) async fn retry_for_stream<T, Attempt: Future<Output = Result<T, NodeError>>>(
         &self,

@@ -202,12 +202,12 @@ impl Inbox {
     /// See [`nuvale_flow::Writer::continue_from`]. The deadlines of `entries` ascend.
     pub fn continue_from(
         &self,
-        head: StreamHead,
+        head: Option<StreamHead>,
         entries: impl Iterator<Item = (Bytes, Timestamp, Recipient)>,
     ) {
         let mut state = self.state.lock();
-        (state.next_head, state.may_repeat_entries) = (Some(head), false);
-        state.arrival_time = Some(read_time());
+        (state.next_head, state.may_repeat_entries) = (head.or(state.next_head), false);
+        state.arrival_time.get_or_insert_with(read_time);
         for (payload, deadline, recipient) in entries {
             if state.has_task_failed {
                 recipient.reject(Rejection::NotSent(Error::Shutdown).into());

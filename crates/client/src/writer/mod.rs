@@ -196,9 +196,10 @@ impl StreamWriter {
     }
 
     /// See [`nuvale_flow::Writer::continue_from`]. Each payload has its deadline, and those ascend.
+    /// Without `head`, the entries commit only directly after those of the previous call.
     pub(crate) fn append_after(
         &self,
-        head: StreamHead,
+        head: Option<StreamHead>,
         entries: impl Iterator<Item = (Bytes, Timestamp)>,
     ) -> Vec<PendingAppend> {
         let mut outcomes = Vec::new();

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
+use nuvale_api::proto::RefusalReason;
 use nuvale_client::{
     AppendError, Client, ClientOptions, Envelope, EnvelopeError, MemberId, NodeId, Position,
     Rejection, SelectionReader, StreamOptions, TimeRange, verify_receipt,
 };
+use nuvale_types::fixtures::build_configuration;
 
 use crate::mock::{Behavior, MockCluster, STREAM};
 
@@ -187,6 +190,100 @@ async fn competing_writers_commit_each_key_once_despite_a_faulty_node() {
                 "behavior {behavior_index}"
             );
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn overlapping_rounds_commit_each_key_once_despite_two_faulty_nodes() {
+    const KEY_COUNT: usize = 60;
+    for behavior in
+        [Behavior::Honest, Behavior::HideKeys, Behavior::OutdateKeys, Behavior::CrashAfterCommit]
+    {
+        let mock = &MockCluster::start_from(build_configuration(7, 2)).await;
+        mock.set_all_behaviors(&Behavior::DelayReceipts(Duration::from_millis(25)));
+        [4, 5].into_iter().for_each(|node_index| mock.set_behavior(node_index, behavior.clone()));
+        // Each writer repeats every key at distances that put the original in a round, in flight or in the ledger.
+        let append_keys = |(node_index, step): (u16, usize)| async move {
+            let writer = build_client_of_node(mock, node_index).open_keyed_writer().await.unwrap();
+            let mut outcomes = Vec::new();
+            for index in 0..KEY_COUNT {
+                for distance in [0, 1, 4, 9, 20] {
+                    let key = index.saturating_sub(distance) * step % KEY_COUNT;
+                    let outcome =
+                        writer.append_when_ready(&build_keyed_envelope(key), b"payment").await;
+                    outcomes.push(outcome.map(move |outcome| (key, outcome.unwrap())));
+                }
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            join_all(outcomes).await
+        };
+        let outcomes = join_all([(0, 1), (4, 7)].map(append_keys)).await.concat();
+        assert_eq!(mock.lock_ledger().get_size(), KEY_COUNT as u64);
+        for (key, outcome) in &outcomes {
+            assert_eq!(
+                outcome.entry.split_payload().0.unwrap().idempotency_key,
+                Some(&*key.to_string())
+            );
+        }
+        assert_eq!(outcomes.iter().filter(|(_, outcome)| !outcome.is_repeat).count(), KEY_COUNT);
+    }
+}
+
+#[tokio::test]
+async fn a_round_does_not_wait_for_the_receipts_of_the_previous_one() {
+    let mock = MockCluster::start().await;
+    mock.set_all_behaviors(&Behavior::Refuse(RefusalReason::Retry));
+    let writer = mock.build_client().open_keyed_writer().await.unwrap();
+    let mut outcomes = Vec::new();
+    for key in 1..=2 {
+        outcomes.push(writer.append_when_ready(&build_keyed_envelope(key), b"payment").await);
+        while mock.count_key_lookups() < 2 * key {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+    mock.set_all_behaviors(&Behavior::Honest);
+    for (sequence, outcome) in (0..).zip(outcomes) {
+        assert_eq!(outcome.await.unwrap().entry.sequence, sequence);
+    }
+}
+
+#[tokio::test]
+async fn nodes_that_lack_the_writers_last_entries_cannot_hide_their_keys() {
+    let mock = MockCluster::start().await;
+    let writer = mock.build_client().open_keyed_writer().await.unwrap();
+    // Honest nodes that are behind give the same answers.
+    mock.set_all_behaviors(&Behavior::OutdateKeys);
+    for (key, expected) in
+        [(0, (0, false)), (1, (1, false)), (0, (0, true)), (2, (2, false)), (1, (1, true))]
+    {
+        let outcome = writer.append(&build_keyed_envelope(key), b"payment").await.unwrap();
+        assert_eq!((outcome.entry.sequence, outcome.is_repeat), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_whose_rounds_always_overlap_gives_another_its_turn() {
+    let mock = &MockCluster::start().await;
+    mock.set_all_behaviors(&Behavior::DelayReceipts(Duration::from_millis(40)));
+    // The busy writer's lookups reach nodes 3 and 0.
+    mock.set_behavior(3, Behavior::HideKeys);
+    let append_continuously = async {
+        let writer = build_client_of_node(mock, 0).open_keyed_writer().await.unwrap();
+        for key in 0.. {
+            drop(writer.append_when_ready(&build_keyed_envelope(key), b"payment").await);
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    };
+    let append_once = async {
+        while mock.lock_ledger().get_size() < 50 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let writer = build_client_of_node(mock, 1).open_keyed_writer().await.unwrap();
+        writer.append(&build_keyed_envelope("other"), b"payment").await
+    };
+    tokio::select! {
+        () = append_continuously => unreachable!(),
+        outcome = append_once => assert!(!outcome.unwrap().is_repeat),
     }
 }
 

@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use nuvale_execution::fixtures::ChainBuilder;
 use nuvale_types::fixtures::build_committee;
+use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Block, Digest, Height, NodeId, View};
 
 use super::{Availability, Demand, Source};
@@ -249,6 +250,28 @@ fn one_proposed_batch_is_offered_at_a_time_and_no_certified_one() {
         };
         let counts = [TIMEOUT, TIMEOUT / 4, TIMEOUT / 4, TIMEOUT / 2].map(count_offers);
         assert_eq!(counts, [expected_count, 0, 0, expected_count]);
+    }
+}
+
+#[test]
+fn a_block_beyond_the_pipeline_or_of_a_later_view_suppresses_no_offer() {
+    for (view, lead, is_expected) in [(1, 0, true), (1, 1, false), (2, 0, false)] {
+        let (mut chain, batch) = (build_chain(&[]), build_batch(PEER, 0, &sign_stream::<1>(0, 1)));
+        let mut builder = ChainBuilder::new((**chain.state().committee()).clone());
+        builder.state = chain.state().clone();
+        let commit = builder.commit_batches(vec![batch.clone()]);
+        let mut block = Block::clone(&commit.blocks[0].full_block.block);
+        let height = chain.highest_certificate().unwrap().header.height.0 + PIPELINE_WINDOW + lead;
+        (block.header.view, block.header.height) = (View(view), Height(height));
+        chain.insert_pending(PendingBlock {
+            id: block.header.compute_id(),
+            block: Arc::new(block),
+            source: PEER,
+            received_at: START_TIME,
+            logged: None,
+            origins: Vec::new(),
+        });
+        assert_eq!(chain.find_proposal_height(&batch.digest()).is_some(), is_expected);
     }
 }
 

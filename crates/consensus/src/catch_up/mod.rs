@@ -1,7 +1,5 @@
-//! Decides when this node transfers committed blocks from its peers' storage, how fast, and whether it
+//! Decides when this node transfers committed blocks from its peers' storage, and whether it
 //! receives live traffic meanwhile. See `journal/catch-up.md`.
-
-mod rate;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,7 +7,6 @@ use std::time::Duration;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Header, Height, NodeId};
 
-pub use self::rate::CatchUpRate;
 use crate::core::{Chain, get_ref_key};
 use crate::environment::Environment;
 use crate::transfer::{BlockFetcher, FetchedCommit, measure_item};
@@ -52,7 +49,6 @@ pub(crate) struct CatchUp {
     certified_size: u64,
     grown_at: Timestamp,
     bytes_per_entry: f64,
-    rate: CatchUpRate,
 }
 
 impl CatchUp {
@@ -84,10 +80,6 @@ impl CatchUp {
         if let Some(fetcher) = &mut self.fetcher {
             fetcher.handle_page(now, sender, page);
         }
-    }
-
-    pub fn record_commit_latency(&mut self, peer: NodeId, latency: Duration, settings: &Settings) {
-        self.rate.record_commit_latency(peer, latency, settings);
     }
 
     /// The next blocks after the committed tip of `chain`.
@@ -132,8 +124,8 @@ impl CatchUp {
         let is_transferring = self.is_transferring(chain);
         if is_transferring {
             self.request_pages(certified_height, settings, chain, environment);
-        } else if now >= self.pause_at && self.fetcher.is_some() {
-            (self.fetcher, self.rate) = Default::default();
+        } else if now >= self.pause_at {
+            self.fetcher = None;
         }
         let mut must_pause = is_transferring && now >= self.pause_at;
         if must_pause {
@@ -181,10 +173,6 @@ impl CatchUp {
             self.poll_at = environment.now() + settings.retry_interval;
             self.poll_count += 1;
             environment.outbox.send(peer, Message::FetchCertificate);
-            if self.is_live_traffic_paused && self.is_ledger_growing(settings, environment.now()) {
-                self.rate.asked_peer = Some(peer);
-                environment.outbox.send(peer, Message::FetchCommitLatency);
-            }
         }
     }
 
@@ -217,8 +205,8 @@ impl CatchUp {
         }
     }
 
-    /// The rate is limited to the ledger's growth plus [`CatchUpRate`], so that this node
-    /// always gains. Without growth, no limit applies.
+    /// An operator's rate limit is in addition to the ledger's growth, so that this node always gains.
+    /// Without growth, it does not apply.
     fn request_pages(
         &mut self,
         certified_height: Height,
@@ -232,7 +220,7 @@ impl CatchUp {
         let fetcher = (self.fetcher).get_or_insert_with(|| {
             BlockFetcher::new(committee.clone(), tip, find_tip_header(chain))
         });
-        let rate_limit = is_growing.then(|| self.rate.get_bytes_per_second(settings));
+        let rate_limit = settings.catch_up_bytes_per_second.filter(|_| is_growing);
         let peers: Vec<_> = environment.peers.iter().collect();
         // The live traffic brings the blocks after the last missed proposal.
         let mut heights = (self.target_height.0..=certified_height.0).rev().map(Height);
@@ -241,7 +229,6 @@ impl CatchUp {
         for (peer, request) in fetcher.poll_requests(now, &peers, last_height, rate_limit) {
             environment.outbox.send(peer, Message::FetchCommitted(request));
         }
-        self.rate.is_exhausted |= is_growing && fetcher.transfer.is_budget_exhausted();
         if self.is_live_traffic_paused && fetcher.transfer.has_requested_all(certified_height.0 + 1)
         {
             self.pause_at = now + REPEATED_PAUSE_DELAY;

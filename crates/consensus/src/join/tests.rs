@@ -250,12 +250,26 @@ fn fetch_history(
     target: SnapshotId,
     tamper: impl Fn(&mut BlockPage) -> bool,
 ) -> Result<Vec<Commit>, FalseSnapshotError> {
+    fetch_history_with(ledger, target, false, tamper)
+}
+
+/// If `verifies_on_arrival`, each page passes [`BlockPage::verify_signatures`] first, as in a node.
+fn fetch_history_with(
+    ledger: &TestLedger,
+    target: SnapshotId,
+    verifies_on_arrival: bool,
+    tamper: impl Fn(&mut BlockPage) -> bool,
+) -> Result<Vec<Commit>, FalseSnapshotError> {
     let (mut fetcher, mut commits) = (HistoryFetcher::new(&recover_empty(), target), Vec::new());
     for now in (0..600).map(|index| STEP * index) {
         for (peer, request) in fetcher.poll_requests(now, &[0, 1, 2].map(NodeId), None) {
             let JoinRequest::History { epoch, request } = request else { unreachable!() };
             let mut page = ledger.read_page(epoch, request);
             if peer == NodeId(2) || page.get_blocks().is_empty() || tamper(&mut page) {
+                if verifies_on_arrival {
+                    let committee = ledger.builder.state.epochs().get_committee(epoch).unwrap();
+                    page.verify_signatures(committee).ok();
+                }
                 fetcher.receive_page(now, peer, epoch, page);
                 commits.extend(fetcher.poll_commits(usize::MAX)?);
             }
@@ -277,7 +291,7 @@ fn faulty_peers_neither_change_nor_block_the_history() {
         block.proposal_signature =
             sign_statement(committee, committee.get_leader(block.header.view), proposal).signature;
     };
-    let tamperings: [&dyn Fn(&mut BlockPage); 8] = [
+    let tamperings: [&dyn Fn(&mut BlockPage); 9] = [
         &|page| *page = BlockPage::from_blocks(page.page.request, &[], None),
         &|page| {
             let batch = &mut page.get_blocks_mut()[0].batches[0];
@@ -289,6 +303,12 @@ fn faulty_peers_neither_change_nor_block_the_history() {
             Arc::make_mut(&mut page.get_blocks_mut()[0].block).proposal_signature = Signature::ZERO
         },
         &|page| Arc::make_mut(&mut page.get_blocks_mut()[0].block).justification = None,
+        &|page| {
+            let block = Arc::make_mut(&mut page.get_blocks_mut()[0].block);
+            if let Some(nuvale_types::Justification::Votes(votes)) = &mut block.justification {
+                votes[0].signature = Signature::ZERO;
+            }
+        },
         &|page| page.get_blocks_mut().reverse(),
         &|page| page.certificates = vec![ledger.commits[0].certificate.as_shared().clone()],
         &|page| Arc::make_mut(&mut page.certificates[0]).votes[0].signature = Signature::ZERO,
@@ -301,9 +321,10 @@ fn faulty_peers_neither_change_nor_block_the_history() {
         (ledger.builder.state.compute_snapshot_id(), list_blocks(&ledger.commits));
     assert_eq!(list_blocks(&fetch_history(&ledger, target, |_| false).unwrap()), expected);
     for tamper in tamperings {
-        // The second variant leaves its uncommitted blocks to the next peer.
-        for max_height in [u64::MAX, 1] {
-            let commits = fetch_history(&ledger, target, |page| {
+        // A `max_height` of 1 leaves its uncommitted blocks to the next peer.
+        for (max_height, on_arrival) in [(u64::MAX, false), (1, false), (u64::MAX, true), (1, true)]
+        {
+            let commits = fetch_history_with(&ledger, target, on_arrival, |page| {
                 tamper(page);
                 page.page.request.first_index <= max_height
             });

@@ -4,7 +4,6 @@
 //! one backoff level, which covers what the baseline misses.
 
 mod baseline;
-mod nominations;
 mod placement;
 mod suspensions;
 #[cfg(test)]
@@ -23,7 +22,6 @@ use nuvale_flow::{Backoff, MovingAverage};
 use nuvale_types::{Batch, NodeId, SigningKey, Timeout, VerifyError, View};
 
 use self::baseline::Baseline;
-use self::nominations::Nominations;
 use self::suspensions::Suspensions;
 use self::timeouts::Timeouts;
 use self::watchdog::{LeaderFault, Watchdog};
@@ -53,6 +51,10 @@ const BACKOFF_DECAY_INTERVAL: Duration = Duration::from_secs(2);
 /// acknowledgements cannot keep the leadership moving.
 const REMOTE_HANDOVER_BACKOFF: Backoff =
     Backoff::new(Duration::from_secs(4), Duration::from_secs(600));
+const STABLE_VIEW_DURATION: Duration = Duration::from_secs(600);
+/// How long a slow leader keeps its view. It grows with each recent view, because leading may be what slows a node.
+const SLOW_HANDOVER_BACKOFF: Backoff =
+    Backoff::new(Duration::from_millis(250), STABLE_VIEW_DURATION);
 
 /// What this node can do in the current view.
 #[derive(Clone, Copy, Debug)]
@@ -77,9 +79,9 @@ pub(crate) struct Pacemaker {
     /// The nodes that evidence excludes from leading.
     excluded_leaders: BTreeSet<NodeId>,
     suspensions: Suspensions,
-    nominations: Nominations,
-    /// The last view that a nomination has ended.
-    nominated_until: View,
+    view_entered_at: Timestamp,
+    /// How many views have ended since one lasted for `STABLE_VIEW_DURATION`.
+    recent_view_count: u32,
     is_shutting_down: bool,
     /// When this node last gave up a view because it was rejoining or behind.
     handed_over_at: Timestamp,
@@ -114,8 +116,8 @@ impl Pacemaker {
             watchdog: Watchdog::new(&config, now),
             excluded_leaders: BTreeSet::new(),
             suspensions: Suspensions::default(),
-            nominations: Nominations::default(),
-            nominated_until: View(0),
+            view_entered_at: now,
+            recent_view_count: 0,
             is_shutting_down: false,
             handed_over_at: Timestamp::ZERO,
             remote_handover_count: 0,
@@ -140,10 +142,7 @@ impl Pacemaker {
     }
 
     pub fn enter_view(&mut self, view: View, now: Timestamp) {
-        // Another node's earlier timeout can make this one pass through a view that a nomination skips.
-        let is_expected =
-            std::mem::replace(&mut self.is_view_end_expected, view <= self.nominated_until);
-        if !is_expected {
+        if !std::mem::take(&mut self.is_view_end_expected) {
             if self.get_backoff_level() > 0
                 && self.get_view_timeout(now) >= self.config.settings.max_view_timeout
             {
@@ -155,7 +154,10 @@ impl Pacemaker {
             let leader_id = self.config.committee.get_leader(self.view);
             self.suspensions.record_failure(leader_id, self.config.quorums().max_faulty, now);
         }
-        self.nominations.leave_view(now);
+        let was_stable = now >= self.view_entered_at + STABLE_VIEW_DURATION;
+        self.recent_view_count =
+            if was_stable { 0 } else { self.recent_view_count.saturating_add(1) };
+        self.view_entered_at = now;
         (self.view, self.watchdog) = (view, Watchdog::new(&self.config, now));
     }
 
@@ -337,7 +339,7 @@ impl Pacemaker {
     pub fn record_proposal(&mut self, sent_at: Timestamp, proposed_at: Timestamp, now: Timestamp) {
         let delay = self.watchdog.get_delay(sent_at, now).saturating_sub(now - proposed_at);
         let limit = self.apply_backoff(self.get_base_proposal_limit(now));
-        self.watchdog.slow_proposals.record_measurement(delay > limit, now);
+        self.watchdog.slow_proposals.record_delay(delay, limit, now);
     }
 
     /// Detects a leader that proposes on time and delays the commit. `sent_at` is when this node first
@@ -345,8 +347,8 @@ impl Pacemaker {
     pub fn record_own_commit(&mut self, sent_at: Timestamp, now: Timestamp) {
         let limit = self.apply_backoff(self.get_base_commit_limit(now));
         let limit = limit.max(WRITES_PER_VIEW * self.quorum_write_delay);
-        let is_slow = self.watchdog.get_delay(sent_at, now) > limit;
-        self.watchdog.slow_commits.record_measurement(is_slow, now);
+        let delay = self.watchdog.get_delay(sent_at, now);
+        self.watchdog.slow_commits.record_delay(delay, limit, now);
     }
 
     /// Whether another node has timed out for the current view, and this one has not.
@@ -369,9 +371,6 @@ impl Pacemaker {
         let (view, now, is_leader) =
             (self.view, environment.now(), self.config.is_leader_of(self.view));
         self.lower_backoff(chain, now);
-        if chain.has_certificate_in(view) {
-            self.nominations.record_commit(now);
-        }
         if participation.must_hand_over {
             self.signing_blocked_at = now;
         }
@@ -392,20 +391,10 @@ impl Pacemaker {
         if self.requested_timeout >= Some(view) {
             return;
         }
-        // A leader's own timeout hands its view over, and may nominate a successor.
-        let last_view = self.timeouts.find_highest_view(self.config.committee.get_leader(view));
-        if let Some(last_view) = last_view.filter(|last_view| *last_view >= view) {
-            let node_count = self.config.quorums().node_count as u64;
-            // With `node_count - 1`, the leader would nominate itself.
-            if self.config.settings.ingress_node_count > 0
-                && (1..node_count - 1).contains(&(last_view.0 - view.0))
-                && self.nominations.is_allowed(false, now)
-            {
-                self.nominated_until = last_view;
-            }
-            return self.end_views(view.max(self.nominated_until), environment);
-        }
-        if self.is_leader_unusable(view, &environment.peers) {
+        // A leader's own timeout hands its view over.
+        if self.is_leader_unusable(view, &environment.peers)
+            || self.timeouts.has_timed_out(self.config.committee.get_leader(view), view)
+        {
             return self.end_view(environment);
         }
         let mut timeout = self.get_view_timeout(now);
@@ -463,22 +452,14 @@ impl Pacemaker {
         self.request_timeout(last_view, environment);
     }
 
-    /// Ends this node's view in favor of the first of `successor_ids` that the followers would not skip.
-    pub fn hand_over(&mut self, successor_ids: &[NodeId], environment: &mut Environment) {
-        let find_view = |node_id: &NodeId| {
-            let mut views =
-                (1..self.config.quorums().node_count as u64).map(|it| View(self.view.0 + it));
-            (views.find(|view| self.config.committee.get_leader(*view) == *node_id))
-                .filter(|view| !self.is_view_skipped(*view, true, environment))
-        };
-        if let Some(view) = successor_ids.iter().find_map(find_view)
+    /// Ends the view of this node, whose machine is slow, unless the leader has changed too recently.
+    pub fn hand_over_slow_view(&mut self, environment: &mut Environment) {
+        let min_duration = SLOW_HANDOVER_BACKOFF.get_delay(self.recent_view_count);
+        if environment.now() >= self.view_entered_at + min_duration
             && self.requested_timeout < Some(self.view)
-            && self.nominations.is_allowed(true, environment.now())
         {
-            let successor = self.config.committee.get_leader(view);
-            tracing::info!(%successor, "handing over the view, because most nodes vote sooner");
-            self.nominated_until = View(view.0 - 1);
-            self.end_views(self.nominated_until, environment);
+            tracing::info!(view = %self.view, "handing over the view, because most nodes vote sooner");
+            self.end_view(environment);
         }
     }
 

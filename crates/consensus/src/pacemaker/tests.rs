@@ -113,58 +113,29 @@ impl Follower {
     }
 }
 
-/// Each step is a view: its age in ms if it has committed, and how many later views its leader's timeout covers.
-/// Returns whether a follower sends the same timeout.
-fn list_followed_nominations<const N: usize>(steps: [(Option<u32>, u64); N]) -> [bool; N] {
+#[test]
+fn a_follower_repeats_its_leaders_timeout_only_for_the_current_view() {
     let (mut follower, committee) = (Follower::new(), build_config(NODE_ID).committee);
-    follower.pacemaker.config.settings.ingress_node_count = 1;
-    let mut view = View(1);
-    steps.map(|(age_ms, skipped_count)| {
+    let (view, leader_id) = (View(8), committee.get_leader(View(8)));
+    let timeout = Timeout::sign(&committee, leader_id, View(11), &derive_host_key(leader_id));
+    follower.pacemaker.enter_view(view, START_TIME);
+    follower.pacemaker.handle_timeouts(leader_id, &[timeout], &mut follower.environment).unwrap();
+    follower.has_timed_out_after(Duration::ZERO);
+    assert_eq!(follower.pacemaker.get_requested_timeout(), Some(view));
+}
+
+#[test]
+fn a_slow_leader_keeps_its_view_longer_after_each_recent_view() {
+    let Follower { mut pacemaker, mut environment, .. } = Follower::new();
+    let mut view = View(0);
+    let actual = [500, 999, 2000, 3999, 600_000, 250].map(|duration_ms| {
         view = View(view.0 + 7);
-        let (leader_id, nomination) = (committee.get_leader(view), View(view.0 + skipped_count));
-        let timeout = Timeout::sign(&committee, leader_id, nomination, &derive_host_key(leader_id));
-        let Follower { pacemaker, environment, .. } = &mut follower;
         pacemaker.enter_view(view, environment.now());
-        if age_ms.is_some() {
-            pacemaker.nominations.record_commit(environment.now());
-        }
-        environment.advance_time(age_ms.unwrap_or(60_000) * MILLISECOND);
-        pacemaker.handle_timeouts(leader_id, &[timeout], environment).unwrap();
-        follower.has_timed_out_after(Duration::ZERO);
-        let requested = follower.pacemaker.get_requested_timeout();
-        assert!([Some(view), Some(nomination)].contains(&requested));
-        requested == Some(nomination)
-    })
-}
-
-#[test]
-fn followers_accept_a_nominated_successor_at_growing_intervals() {
-    let ages_ms = [200, 500, 400, 1000, 1999, 3999, 8000, 1_300_000, 1000];
-    let actual = list_followed_nominations(ages_ms.map(|age_ms| (Some(age_ms), 3)));
-    assert_eq!(actual, [false, true, false, true, false, false, true, true, true]);
-}
-
-#[test]
-fn a_view_without_a_nomination_raises_the_required_age_too() {
-    assert!(!list_followed_nominations([(Some(500), 0), (Some(900), 3)])[1]);
-}
-
-#[test]
-fn a_leader_cannot_nominate_without_a_commit_or_nominate_itself() {
-    let actual = list_followed_nominations([(None, 3), (Some(60_000), 6), (Some(60_000), 5)]);
-    assert_eq!(actual, [false, false, true]);
-}
-
-#[test]
-fn a_leader_nominates_the_first_successor_that_its_followers_would_not_skip() {
-    let mut leader = Follower::new();
-    leader.pacemaker.end_view(&mut leader.environment);
-    leader.pacemaker.enter_view(View(7), START_TIME);
-    leader.pacemaker.nominations.record_commit(START_TIME);
-    leader.environment.advance_time(750 * MILLISECOND);
-    leader.environment.peers.set_connected(NodeId(2), false);
-    leader.pacemaker.hand_over(&[2, 5, 1].map(NodeId), &mut leader.environment);
-    assert_eq!(leader.pacemaker.get_requested_timeout(), Some(View(7 + 4)));
+        environment.advance_time(duration_ms * MILLISECOND);
+        pacemaker.hand_over_slow_view(&mut environment);
+        pacemaker.get_requested_timeout() >= Some(view)
+    });
+    assert_eq!(actual, [true, false, true, false, true, true]);
 }
 
 #[test]
@@ -174,6 +145,16 @@ fn slow_commits_end_the_view_at_any_rate_and_do_not_raise_the_timeout() {
         let count =
             follower.count_tolerated_commits([2; 6], 40 * MILLISECOND, interval_ms * MILLISECOND);
         assert_eq!((count, follower.get_view_timeout_ms()), (Some(expected_count), 100));
+    }
+}
+
+#[test]
+fn severely_slow_commits_end_the_view_sooner_and_one_stall_does_not() {
+    // The commit limit is 26 ms.
+    for (delay_ms, interval_ms, expected_count) in [(100, 10, 31), (110, 10, 11), (5000, 5000, 4)] {
+        let (delay, interval) = (delay_ms * MILLISECOND, interval_ms * MILLISECOND);
+        let count = Follower::new().count_tolerated_commits([2; 6], delay, interval);
+        assert_eq!(count, Some(expected_count), "{delay_ms} ms");
     }
 }
 

@@ -22,10 +22,6 @@ impl Timeouts {
         self.highest.get(&node_id).is_some_and(|timeout| timeout.view >= view)
     }
 
-    pub fn find_highest_view(&self, node_id: NodeId) -> Option<View> {
-        self.highest.get(&node_id).map(|timeout| timeout.view)
-    }
-
     /// The highest view, from `lowest_view` on, for which `count` nodes have timed out.
     pub fn find_view_with_timeouts(&self, count: usize, lowest_view: View) -> Option<View> {
         let views = self.highest.values().map(|timeout| timeout.view);

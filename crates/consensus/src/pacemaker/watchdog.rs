@@ -12,6 +12,10 @@ use crate::overhead::OverheadMeter;
 const MAX_SLOW_TIME: Duration = Duration::from_millis(400);
 /// ...less one part in this many of the time for which they were within it.
 const SLOW_TIME_DECAY: u32 = 8;
+/// Time counts `SEVERE_WEIGHT` times while the delay exceeds this multiple of its limit. A leader that commits almost
+/// nothing is then replaced as soon as one that omits an offered batch. See `journal/faulty-origins.md`.
+const SEVERE_DELAY_FACTOR: u32 = 4;
+const SEVERE_WEIGHT: u32 = 3;
 /// A measurement stands for the time since the previous one, up to this. One stall is then no verdict,
 /// and at any rate a few slow ones in a row can be.
 const MAX_MEASUREMENT_WEIGHT: Duration = Duration::from_millis(100);
@@ -39,10 +43,11 @@ pub(super) struct SlowTime {
 }
 
 impl SlowTime {
-    pub fn record_measurement(&mut self, is_slow: bool, now: Timestamp) {
+    pub fn record_delay(&mut self, delay: Duration, limit: Duration, now: Timestamp) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
-        let weight = elapsed.min(MAX_MEASUREMENT_WEIGHT);
-        self.total = match is_slow {
+        let factor = if delay > SEVERE_DELAY_FACTOR * limit { SEVERE_WEIGHT } else { 1 };
+        let weight = (factor * elapsed).min(MAX_MEASUREMENT_WEIGHT);
+        self.total = match delay > limit {
             true => self.total + weight,
             false => self.total.saturating_sub(weight / SLOW_TIME_DECAY),
         };

@@ -11,7 +11,9 @@ use nuvale_types::Height;
 
 use crate::Timestamp;
 
-const BLOCKS_PER_ROUND: u32 = 4;
+/// Each block costs every node two quorums of signatures, and each node with a role a packet per node.
+/// See `journal/large-cluster-time.md`.
+const BLOCKS_PER_ROUND: f64 = 2.5;
 /// One stall counts as at most this many times the average.
 const MAX_SAMPLE_FACTOR: u32 = 2;
 
@@ -31,13 +33,14 @@ impl RoundPacer {
     pub fn record_votes(&mut self, height: Height, min_interval: Duration, now: Timestamp) {
         let voted = std::iter::from_fn(|| self.proposals.pop_front_if(|it| it.0 <= height));
         if let Some((_, sent_at)) = voted.last() {
-            let usual = self.round_duration.get_duration().max(BLOCKS_PER_ROUND * min_interval);
+            let usual =
+                self.round_duration.get_duration().max(min_interval.mul_f64(BLOCKS_PER_ROUND));
             self.round_duration.record_duration((now - sent_at).min(MAX_SAMPLE_FACTOR * usual));
         }
     }
 
     pub fn get_interval(&self) -> Duration {
-        self.round_duration.get_duration() / BLOCKS_PER_ROUND
+        self.round_duration.get_duration().div_f64(BLOCKS_PER_ROUND)
     }
 }
 
@@ -56,6 +59,6 @@ mod tests {
             pacer.get_interval().as_millis()
         };
         let actual = [(12, 50), (3000, 1), (102, 50)].map(|it| measure_interval_ms(it.0, it.1));
-        assert_eq!(actual, [3, 4, 25]);
+        assert_eq!(actual, [4, 6, 40]);
     }
 }

@@ -9,7 +9,7 @@ use nuvale_types::{Block, BlockId, Certificate, Digest, NodeId, VerifiedCertific
 use super::Replica;
 use crate::availability::{MAX_BLOCKS_PER_REPLY, Source};
 use crate::core::{BlockKey, PendingBlock, ValidatedBlock, get_key, get_parent_key};
-use crate::{Message, Output, Vote};
+use crate::{Message, Output, Vote, VoteRouting};
 
 impl Replica {
     pub(super) fn handle_proposal(
@@ -36,6 +36,10 @@ impl Replica {
         if !self.core.chain().has_block_at(id.view, id.height) {
             self.availability.record_proposal(id, now);
             self.insert_block(sender, id, block, origins);
+            // The echo then does not wait for the verification of the block's long certificate.
+            if self.config.settings.vote_routing == VoteRouting::Leader {
+                self.request_echoes();
+            }
         }
         Ok(())
     }

@@ -171,24 +171,17 @@ impl Replica {
             Message::OfferBatches(digests) => self.handle_offer(sender, digests),
             Message::BatchReceived(acknowledgement) => {
                 self.config.committee.get_voter(sender)?;
-                self.pacemaker.record_acknowledgement(
-                    sender,
-                    acknowledgement,
-                    self.environment.now(),
-                );
+                let now = self.environment.now();
+                self.pacemaker.record_acknowledgement(sender, acknowledgement, now);
+                let latencies = [
+                    (sender, Duration::from_micros(acknowledgement.vote_latency_us.into())),
+                    (self.config.node_id, self.pacemaker.get_vote_latency(now)),
+                ];
+                self.roles.record_vote_latencies(latencies, &mut self.environment);
             }
             Message::SlowWrite { delay_us } => {
                 self.config.committee.get_voter(sender)?;
                 self.pacemaker.record_slow_write(sender, delay_us, self.environment.now());
-            }
-            Message::FetchCommitLatency => {
-                let latency = self.pacemaker.get_commit_latency();
-                let latency_us = latency.as_micros().try_into().unwrap_or(u32::MAX);
-                self.environment.outbox.send(sender, Message::CommitLatency { latency_us });
-            }
-            Message::CommitLatency { latency_us } => {
-                let latency = Duration::from_micros(latency_us.into());
-                self.catch_up.record_commit_latency(sender, latency, &self.config.settings);
             }
             Message::CommittedPage(page) => self.handle_page(sender, page),
             Message::Poll { nonce } => self.answer_poll(sender, nonce),

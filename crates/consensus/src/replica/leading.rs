@@ -127,8 +127,9 @@ impl Replica {
             return;
         };
         self.roles.record_proposal(id, &mut self.environment);
-        let successor_ids = self.roles.take_successors(&self.environment);
-        self.pacemaker.hand_over(&successor_ids, &mut self.environment);
+        if self.roles.is_leader_slow() {
+            self.pacemaker.hand_over_slow_view(&mut self.environment);
+        }
         let origins = self.availability.list_origins(&block);
         self.environment.outbox.broadcast(Message::Proposal { block: block.clone(), origins });
         // S1: the leader validates and votes as any other node does.

@@ -1,4 +1,4 @@
-//! The leader's choice of the ingress nodes, the collector, the relays and its own successor.
+//! The leader's choice of the ingress nodes, the collector and the relays.
 //!
 //! A node keeps its role until it fails, because moving writers costs handshakes. See
 //! `journal/large-cluster-roles.md`.
@@ -21,10 +21,8 @@ pub(super) const PERIOD: Duration = Duration::from_millis(250);
 const MAX_SLOW_PERIOD_COUNT: u32 = 2;
 /// ...and the leader, whose change delays every append, after this many.
 const MAX_SLOW_LEADER_PERIOD_COUNT: u32 = 3;
-/// For this many periods, a leader is compared with the fastest third of the nodes...
-const NEW_LEADER_PERIOD_COUNT: u32 = 12;
-/// ...and later with this share of the median, so only a machine that becomes slow causes another change.
-const ESTABLISHED_LEADER_PERCENT: u32 = 150;
+/// A leader is compared with this share of the median, so that most successors are within the limit.
+const LEADER_REFERENCE_PERCENT: u32 = 150;
 /// Writers avoid an ingress node that originates less than one in this many parts of its share...
 const AVOIDED_SHARE_DIVISOR: usize = 8;
 /// ...in a period with at least this many submissions per ingress node...
@@ -56,9 +54,7 @@ pub(super) struct RoleAssigner {
     nodes: BTreeMap<NodeId, NodeRecord>,
     /// `None` before the first proposal.
     period_end: Option<Timestamp>,
-    period_count: u32,
     submission_count: usize,
-    is_leader_slow: bool,
 }
 
 impl RoleAssigner {
@@ -73,9 +69,7 @@ impl RoleAssigner {
             collector_reports: CollectorReports::default(),
             nodes: voters.map(|node| (node.id, NodeRecord::default())).collect(),
             period_end: None,
-            period_count: 0,
             submission_count: 0,
-            is_leader_slow: false,
         }
     }
 
@@ -126,12 +120,8 @@ impl RoleAssigner {
                 false => 0,
             };
         let limit = median.map_or(Duration::MAX, |it| compute_limit(self.get_reference(roles, it)));
-        self.period_count = self.period_count.saturating_add(1);
-        let leader_reference = match self.period_count <= NEW_LEADER_PERIOD_COUNT {
-            true => self.find_ranked_score(0, peers),
-            false => median.map(|median| median * ESTABLISHED_LEADER_PERCENT / 100),
-        };
-        let leader_limit = leader_reference.map_or(Duration::MAX, compute_limit);
+        let leader_limit =
+            median.map_or(Duration::MAX, |it| compute_limit(it * LEADER_REFERENCE_PERCENT / 100));
         let count_period = |count: u32, applies: bool| if applies { count + 1 } else { 0 };
         for (node_id, node) in &mut self.nodes {
             let limit = if *node_id == leader_id { leader_limit } else { limit };
@@ -142,8 +132,6 @@ impl RoleAssigner {
             node.avoided_period_count = count_period(node.avoided_period_count, is_avoided);
             node.originated_bytes = 0;
         }
-        self.is_leader_slow =
-            self.nodes[&leader_id].slow_period_count >= MAX_SLOW_LEADER_PERIOD_COUNT;
         self.collector_reports.end_period();
         (self.period_end, self.submission_count) = (Some(now + PERIOD), 0);
     }
@@ -155,14 +143,10 @@ impl RoleAssigner {
         connected.filter_map(|node_id| Some((self.scores.find_score(*node_id)?.average, *node_id)))
     }
 
-    /// The score after `skipped_count` lower ones, and after at least `f`, which may all be false.
-    fn find_ranked_score(&self, skipped_count: usize, peers: &ConnectedPeers) -> Option<Duration> {
-        let rank = skipped_count.max(self.quorums.max_faulty) + 1;
-        find_ranked(self.iter_scores(peers).map(|(score, _)| score), rank)
-    }
-
+    /// It follows at least `f` lower scores, which may all be false.
     fn find_median_score(&self, peers: &ConnectedPeers) -> Option<Duration> {
-        self.find_ranked_score(self.iter_scores(peers).count() / 2, peers)
+        let rank = (self.iter_scores(peers).count() / 2).max(self.quorums.max_faulty) + 1;
+        find_ranked(self.iter_scores(peers).map(|(score, _)| score), rank)
     }
 
     /// The median, or up to twice that if most ingress nodes are slower: the role itself then slows a node.
@@ -202,18 +186,9 @@ impl RoleAssigner {
         node_ids
     }
 
-    /// The nodes to which the leader should hand over, best first. It is empty unless the leader's machine is
-    /// slow, which doubles the latency and can still be within the limits of V1.
-    pub fn take_successors(
-        &mut self,
-        roles: &Roles,
-        peers: &ConnectedPeers,
-        now: Timestamp,
-    ) -> Vec<NodeId> {
-        match std::mem::take(&mut self.is_leader_slow) {
-            true => self.rank_candidates(roles, peers, now),
-            false => Vec::new(),
-        }
+    /// A slow leader doubles the latency, and can still be within the limits of V1.
+    pub fn is_leader_slow(&self) -> bool {
+        self.nodes[&self.leader_id].slow_period_count >= MAX_SLOW_LEADER_PERIOD_COUNT
     }
 
     /// A successor takes the index of its predecessor, so that the other nodes keep their writers.
@@ -237,7 +212,8 @@ impl RoleAssigner {
         let collector_id = collector_id.flatten().unwrap_or(roles.leader_id);
         let holders = (0..ingress_node_count).map(|index| roles.ingress_ids.get(index).copied());
         let ingress_ids = holders.filter_map(choose_node).collect();
-        let mut next_roles = Roles { collector_id, ingress_ids, relay_ids: Vec::new(), ..*roles };
+        let mut next_roles =
+            Roles { collector_id, ingress_ids, ..Roles::from_leader(roles.leader_id) };
         let relay_ids = self
             .list_fast_nodes(&roles.relay_ids, peers)
             .unwrap_or_else(|| roles.relay_ids.clone());

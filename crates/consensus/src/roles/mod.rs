@@ -4,6 +4,7 @@ mod assigner;
 mod collector_reports;
 mod lock_watch;
 mod scores;
+mod slow_nodes;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use nuvale_types::{BlockId, Height, NodeId, VerifyError, View};
 
 use self::assigner::RoleAssigner;
 use self::lock_watch::LockWatch;
+use self::slow_nodes::SlowNodes;
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
 use crate::output::Outbox;
@@ -30,6 +32,7 @@ pub(crate) struct RoleTracker {
     /// Set from this node's first proposal in `view`.
     assigner: Option<RoleAssigner>,
     lock_watch: LockWatch,
+    slow_nodes: SlowNodes,
     /// From a block's being ready to this node's vote, since its last report.
     latency_sum: Duration,
     vote_count: u32,
@@ -45,6 +48,7 @@ impl RoleTracker {
             roles,
             assigner: None,
             lock_watch: LockWatch::default(),
+            slow_nodes: SlowNodes::default(),
             latency_sum: Duration::ZERO,
             vote_count: 0,
         }
@@ -99,7 +103,7 @@ impl RoleTracker {
     /// A node that is listed twice would get every vote twice, and its role would outlast this leader.
     fn validate_roles(&self, roles: &Roles) -> Result<(), VerifyError> {
         let EpochConfig { committee, settings, .. } = &self.config;
-        let Roles { leader_id, collector_id, ingress_ids, relay_ids } = roles;
+        let Roles { leader_id, collector_id, ingress_ids, relay_ids, .. } = roles;
         let max_count = settings.ingress_node_count;
         VerifyError::check_limit("the ingress node count", ingress_ids.len(), max_count)?;
         let mut listed_ids = BTreeSet::from([*leader_id, *collector_id]);
@@ -131,10 +135,26 @@ impl RoleTracker {
         }
     }
 
-    /// The nodes that should lead instead of this one, best first.
-    pub fn take_successors(&mut self, environment: &Environment) -> Vec<NodeId> {
-        let Some(assigner) = &mut self.assigner else { return Vec::new() };
-        assigner.take_successors(&self.roles, &environment.peers, environment.now())
+    /// Takes the vote latencies of a peer that has acknowledged a batch, and of this node.
+    pub fn record_vote_latencies(
+        &mut self,
+        latencies: [(NodeId, Duration); 2],
+        environment: &mut Environment,
+    ) {
+        if self.config.settings.ingress_node_count > 0 {
+            return;
+        }
+        let (node_count, now) = (self.config.quorums().node_count, environment.now());
+        latencies.into_iter().for_each(|(id, it)| self.slow_nodes.record_report(id, it, now));
+        if let Some(slow_ids) = self.slow_nodes.poll_slow_nodes(node_count, now) {
+            let roles = Roles { slow_ids, ..Roles::clone(&self.roles) };
+            self.set_roles(roles, &mut environment.outbox);
+        }
+    }
+
+    /// Whether this node leads, and is much slower than most nodes.
+    pub fn is_leader_slow(&self) -> bool {
+        self.assigner.as_ref().is_some_and(RoleAssigner::is_leader_slow)
     }
 
     pub fn record_echo(&mut self, echo: Vote, now: Timestamp) {

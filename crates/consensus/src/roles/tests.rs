@@ -185,19 +185,14 @@ fn the_leader_replaces_the_collector_if_it_completes_a_lock_first() {
 }
 
 #[test]
-fn a_new_leader_yields_to_more_than_f_faster_nodes_and_an_established_one_to_a_majority() {
-    for (age, fast_count, is_expected) in
-        [(0, 10, false), (0, 11, true), (12, 15, false), (12, 16, true)]
-    {
+fn a_leader_is_slow_only_beside_a_majority_of_faster_nodes() {
+    for (fast_count, is_expected) in [(15, false), (16, true)] {
         let mut leader = TestNode::new(LEADER_ID);
-        leader.run_for(age * PERIOD, |id| Some(5000 - u64::from(id)));
         leader.run_for(8 * PERIOD, |id| match NodeId(id) {
             LEADER_ID => Some(10_000),
             _ => Some(if id > 30 - fast_count { 2000 } else { 9000 } - u64::from(id)),
         });
-        let successor_ids = leader.tracker.take_successors(&leader.environment);
-        let expected = is_expected.then_some(&NodeId(30));
-        assert_eq!(successor_ids.first(), expected, "age is {age}, fast_count is {fast_count}");
+        assert_eq!(leader.tracker.is_leader_slow(), is_expected, "fast_count is {fast_count}");
     }
 }
 
@@ -211,7 +206,7 @@ fn one_stall_ends_no_role_and_no_view() {
     );
     for _ in 0..8 {
         leader.run_for(PERIOD, get_usual_latency_us);
-        assert_eq!(leader.tracker.take_successors(&leader.environment), []);
+        assert!(!leader.tracker.is_leader_slow());
     }
     assert_eq!(leader.list_ingress_ids(), [29, 28, 27, 26, 25, 24]);
 }
@@ -234,7 +229,8 @@ fn roles_that_list_a_node_twice_are_refused() {
     for [first, second, relay] in
         [[7, 7, 8], [7, 1, 8], [7, 5, 8], [7, 8, 8]].map(|it| it.map(NodeId))
     {
-        let roles = Roles { ingress_ids: vec![first, second], relay_ids: vec![relay], ..roles };
+        let roles =
+            Roles { ingress_ids: vec![first, second], relay_ids: vec![relay], ..roles.clone() };
         let outbox = &mut follower.environment.outbox;
         assert!(follower.tracker.handle_assignment(LEADER_ID, VIEW, roles, outbox).is_err());
     }

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_execution::{FullBlock, check_justification_kind};
 use nuvale_types::limits::MAX_BLOCK_BYTES;
 use nuvale_types::{
-    Batch, Block, BlockRef, Certificate, Committee, Header, Height, Justification, NodeId,
+    Batch, Block, BlockId, BlockRef, Certificate, Committee, Header, Height, Justification, NodeId,
     VerifiedCertificate, VerifiedVotes, VerifyError,
 };
 
@@ -59,14 +59,42 @@ impl BorshDeserialize for PageBatch {
 }
 
 /// The item of a transfer whose index is the height.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct PageBlock {
     pub block: Arc<Block>,
     pub batches: Vec<PageBatch>,
+    /// No peer can set it, because it is not part of the encoding.
+    #[borsh(skip)]
+    verified: Option<VerifiedSignatures>,
+}
+
+/// Of a block whose proposal signature is valid.
+#[derive(Clone, Debug)]
+struct VerifiedSignatures {
+    /// Identifies the committee that has verified them.
+    genesis_block: BlockRef,
+    /// Those of the justification.
+    votes: VerifiedVotes,
+}
+
+impl VerifiedSignatures {
+    fn verify_block(block: &Block, committee: &Committee) -> Result<Self, VerifyError> {
+        block.verify_proposal(committee)?;
+        let mut votes = VerifiedVotes::default();
+        if let Some(Justification::Votes(signatures)) = &block.justification {
+            let Header { view, prepared: BlockRef { height, digest, .. }, .. } = block.header;
+            votes.verify(committee, BlockId { view, height, digest }, signatures)?;
+        }
+        Ok(Self { genesis_block: committee.genesis_block(), votes })
+    }
 }
 
 impl PageBlock {
     pub const MAX_BYTES: usize = MAX_BLOCK_BYTES + (128 << 10);
+
+    pub fn new(block: Arc<Block>, batches: Vec<PageBatch>) -> Self {
+        Self { block, batches, verified: None }
+    }
 
     pub fn into_full_block(mut self) -> Result<FullBlock, VerifyError> {
         let batches =
@@ -75,10 +103,18 @@ impl PageBlock {
     }
 }
 
+impl PartialEq for PageBlock {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.block, &self.batches) == (&other.block, &other.batches)
+    }
+}
+
+impl Eq for PageBlock {}
+
 impl From<&FullBlock> for PageBlock {
     fn from(full_block: &FullBlock) -> Self {
         let batches = full_block.batches.iter().cloned().map(PageBatch::Decoded).collect();
-        Self { block: full_block.block.clone(), batches }
+        Self::new(full_block.block.clone(), batches)
     }
 }
 
@@ -114,6 +150,14 @@ impl BlockPage {
             PageContent::Items(blocks) => blocks,
             _ => &mut [],
         }
+    }
+
+    /// Spares the fetcher's thread that work, up to the first block that fails. The fetcher finds the error again.
+    pub fn verify_signatures(&mut self, committee: &Committee) -> Result<(), VerifyError> {
+        self.get_blocks_mut().iter_mut().try_for_each(|item| {
+            item.verified = Some(VerifiedSignatures::verify_block(&item.block, committee)?);
+            Ok(())
+        })
     }
 
     /// Returns the number of batches.
@@ -246,7 +290,9 @@ impl BlockFetcher {
     }
 
     /// Verifies all that the header's digest does not cover.
-    fn accept_block(&mut self, sender: NodeId, block: PageBlock) -> Result<(), VerifyError> {
+    fn accept_block(&mut self, sender: NodeId, mut block: PageBlock) -> Result<(), VerifyError> {
+        let verified =
+            block.verified.take_if(|it| it.genesis_block == self.committee.genesis_block());
         let (bytes, full_block) = (measure_item(&block), block.into_full_block()?);
         let (block, header) = (&*full_block.block, full_block.block.header);
         let previous = self.uncommitted.last().map(|(_, it)| (it.id, it.block.header));
@@ -261,11 +307,12 @@ impl BlockFetcher {
         full_block.validate_content(&self.committee)?;
         // C5: operators sign a recovery block's certificate, and nobody signs the block.
         if !header.is_recovery() {
-            block.verify_proposal(&self.committee)?;
+            let verified = verified
+                .map_or_else(|| VerifiedSignatures::verify_block(block, &self.committee), Ok)?;
             if is_linked && (parent_header.is_some() || parent_height == Height(0)) {
                 check_justification_kind(block, parent_header.as_ref())?;
             }
-            self.verify_justification(block)?;
+            self.verify_justification(block, verified.votes)?;
         }
         // The justifications bound the length of any other uncommitted chain, as they do in consensus.
         let is_unbounded = !is_linked || parent_header.is_some_and(|parent| parent.is_recovery());
@@ -281,7 +328,11 @@ impl BlockFetcher {
     }
 
     /// Keeps the commit certificate that a quorum certificate also is (S4).
-    fn verify_justification(&mut self, block: &Block) -> Result<(), VerifyError> {
+    fn verify_justification(
+        &mut self,
+        block: &Block,
+        mut known_votes: VerifiedVotes,
+    ) -> Result<(), VerifyError> {
         let Header { prepared, view, .. } = block.header;
         let index = prepared.height.0.checked_sub(self.tip.height.0 + 1);
         let header = index
@@ -291,7 +342,7 @@ impl BlockFetcher {
         match (&block.justification, header) {
             (Some(Justification::Votes(votes)), Some(header)) => {
                 let certificate = Certificate { header, votes: votes.clone() }
-                    .verify_with(&self.committee, &mut VerifiedVotes::default())?;
+                    .verify_with(&self.committee, &mut known_votes)?;
                 let height = certificate.committed_block().height;
                 if height > self.tip.height {
                     self.certificates.entry(height).or_insert(certificate);

@@ -120,11 +120,6 @@ impl<Item: BorshSerialize + BorshDeserialize> Transfer<Item> {
         self.servers.get(&peer).is_none_or(|server| server.state == ServerState::Serving)
     }
 
-    /// Whether the next request waits for the rate limit.
-    pub fn is_budget_exhausted(&self) -> bool {
-        self.budget_bytes < 0.0
-    }
-
     /// Allows `bytes` beyond the rate limit.
     pub fn add_budget(&mut self, bytes: f64) {
         self.budget_bytes = self.budget_bytes.max(self.budget_bytes.min(0.0) + bytes);

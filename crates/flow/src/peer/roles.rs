@@ -13,11 +13,15 @@ pub struct Roles {
     pub ingress_ids: Vec<NodeId>,
     /// The nodes that should relay batches, fastest first. If it is empty, all without another role do.
     pub relay_ids: Vec<NodeId>,
+    /// The nodes that should have no writers in a cluster without ingress nodes. Each node finds them itself.
+    #[borsh(skip)]
+    pub slow_ids: Vec<NodeId>,
 }
 
 impl Roles {
     pub fn from_leader(leader_id: NodeId) -> Self {
-        Self { leader_id, collector_id: leader_id, ingress_ids: Vec::new(), relay_ids: Vec::new() }
+        let [ingress_ids, relay_ids, slow_ids] = Default::default();
+        Self { leader_id, collector_id: leader_id, ingress_ids, relay_ids, slow_ids }
     }
 
     pub fn is_ingress(&self, node_id: NodeId) -> bool {

@@ -80,8 +80,8 @@ impl Routes {
         self.sent_batches.truncate(MAX_TRACKED_BATCHES - 1);
         self.sent_batches.push_front(SentBatch { digest, routes: tracked.collect() });
         self.batch_count += 1;
-        // The leader is last, so that its proposal does not overtake copies that wait for this link.
-        routes.extend(self.leader_id.iter().map(route_directly));
+        // The leader is first. A follower needs the batch only two hops after the proposal, with the lock.
+        routes.splice(..0, self.leader_id.iter().map(route_directly));
         routes
     }
 

@@ -3,6 +3,9 @@
 //!
 //! The limit follows the slowest node after `max_faulty` others, or after half of those in use. A few faulty
 //! nodes therefore cannot raise it, and few nodes exceed it, however loaded the cluster is. See `journal/hedging.md`.
+//!
+//! In a large cluster, all nodes in use can be faulty. While they are slow, single writers therefore move
+//! to other nodes, until those lower the limit or confirm it. See `journal/faulty-role-holders.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +13,7 @@ use std::time::Duration;
 use nuvale_types::NodeId;
 
 use crate::Timestamp;
-use crate::timeouts::SLOW_LATENCY;
+use crate::timeouts::{MAX_UNCONGESTED_LIMIT, SLOW_LATENCY};
 
 const PERIOD: Duration = Duration::from_millis(100);
 /// While a backlog builds up, a waiting submission is older than the latest receipt's.
@@ -19,6 +22,8 @@ const LIMIT_FACTOR: f64 = 1.5;
 const MIN_RANK: usize = 2;
 /// A faulty node can keep the latency of its writers at that of an earlier overload for this long.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(30);
+/// Above this, a reference is *unconfirmed* unless more than `max_faulty` nodes have half of its latency.
+const MAX_UNCONFIRMED_LATENCY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub(crate) struct ReceiptTiming {
@@ -52,6 +57,9 @@ pub(crate) struct NodeLatencies {
     period_start: Timestamp,
     /// The maximum of the slowest node after up to `max_faulty` others. A node without a receipt counts as fast.
     reference: Duration,
+    is_reference_unconfirmed: bool,
+    /// When the next writer may move because of that.
+    next_sample_time: Timestamp,
 }
 
 impl NodeLatencies {
@@ -81,15 +89,28 @@ impl NodeLatencies {
         if is_period_over || is_maximum {
             let mut maximums = Vec::from_iter(self.nodes.values().map(NodeLatency::get_maximum));
             maximums.sort_unstable();
-            self.reference = maximums.into_iter().nth_back(rank).unwrap_or_default();
+            let get_ranked = |rank| maximums.iter().nth_back(rank).copied().unwrap_or_default();
+            self.reference = get_ranked(rank);
+            self.is_reference_unconfirmed =
+                self.reference > MAX_UNCONFIRMED_LATENCY.max(2 * get_ranked(max_faulty));
         }
-        // A long backlog is worth resending only to a node that is known to be faster.
-        let may_move = receipt.is_move_cheap || self.nodes.len() > rank;
-        let is_late = latency > self.get_limit(now);
+        if self.is_reference_unconfirmed
+            && latency > MAX_UNCONFIRMED_LATENCY
+            && receipt.is_move_cheap
+            && now >= self.next_sample_time
+        {
+            self.next_sample_time = now + PERIOD;
+            return true;
+        }
+        // A long backlog is worth resending only if another node is known to be faster.
+        let may_move = receipt.is_move_cheap || self.nodes.len() > 1;
+        let limit = self.get_limit(now);
         let late_since = &mut self.nodes.get_mut(&node_id).expect("it was inserted").late_since;
-        *late_since = is_late.then(|| late_since.unwrap_or(now));
-        // One stall delays every submission that was sent before its end.
-        may_move && late_since.is_some_and(|time| now >= time + receipt.latency.max(PERIOD))
+        *late_since = (latency > limit).then(|| late_since.unwrap_or(now));
+        // The receipts that one stall has delayed arrive together, unless full links spread them.
+        let delay =
+            if limit > MAX_UNCONGESTED_LIMIT { receipt.latency.max(PERIOD) } else { PERIOD };
+        may_move && late_since.is_some_and(|time| now >= time + delay)
     }
 
     /// A node that the writers have left stays among the slowest, or the next one would take its rank.
@@ -109,6 +130,15 @@ impl NodeLatencies {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn build_receipt(id: u16, latency_ms: u64) -> ReceiptTiming {
+        ReceiptTiming {
+            node_id: NodeId(id),
+            latency: Duration::from_millis(latency_ms),
+            group_interval: Duration::ZERO,
+            is_move_cheap: true,
+        }
+    }
 
     #[derive(Default)]
     struct Process {
@@ -133,13 +163,7 @@ mod tests {
         }
 
         fn record_receipt(&mut self, id: u16, latency_ms: u64) -> bool {
-            let receipt = ReceiptTiming {
-                node_id: NodeId(id),
-                latency: Duration::from_millis(latency_ms),
-                group_interval: Duration::ZERO,
-                is_move_cheap: true,
-            };
-            self.latencies.record_receipt(receipt, 2, self.now)
+            self.latencies.record_receipt(build_receipt(id, latency_ms), 2, self.now)
         }
 
         fn get_limit_ms(&self) -> u128 {
@@ -187,6 +211,25 @@ mod tests {
                 .for_each(|_| drop(process.list_slow_nodes([latency_ms, 0, 0, 0, 0, 0, 0])));
             assert_eq!(process.get_limit_ms(), 25);
         }
+    }
+
+    /// Ten nodes can be faulty, and each one in use sends a receipt every 10 ms for a second.
+    fn count_moves_among_31_nodes(used_count: u16, latency_ms: u64) -> usize {
+        let (mut latencies, mut move_count) = (NodeLatencies::default(), 0);
+        for now in (0..100).map(|index| Timestamp::from_millis(10 * index)) {
+            for id in 0..used_count {
+                let receipt = build_receipt(id, latency_ms);
+                move_count += usize::from(latencies.record_receipt(receipt, 10, now));
+            }
+        }
+        move_count
+    }
+
+    #[test]
+    fn one_writer_per_period_moves_while_only_nodes_that_may_all_be_faulty_are_slow() {
+        let cases = [(6, 100), (6, 101), (10, 900), (11, 900)];
+        // The first move precedes the eleventh node's first receipt.
+        assert_eq!(cases.map(|it| count_moves_among_31_nodes(it.0, it.1)), [0, 10, 10, 1]);
     }
 
     #[test]

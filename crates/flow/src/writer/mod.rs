@@ -186,7 +186,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             return;
         }
         let Response { appended, refused, group_interval, suggested_node, is_origin } = response;
-        let oldest = appended.first().map(|(transmission, ..)| transmission.clone());
+        let [oldest, newest] = [appended.first(), appended.last()].map(|it| Some(it?.0.clone()));
         let has_progress = self.resolve_entries(now, |machine| {
             for (transmission, position, proof) in appended {
                 machine.handle_appended(&transmission.submission, position, proof);
@@ -206,13 +206,15 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             self.machine.pacing.suggested_interval = group_interval.min(MAX_SUGGESTED_INTERVAL);
             suggested_node.into_iter().for_each(|node_id| self.handle_suggested_node(node_id, now));
             if let Some(transmission) = oldest.filter(|_| has_progress) {
-                self.end_stall();
+                if !newest.is_some_and(|newest| self.is_receipt_late(&newest, now)) {
+                    self.end_stall();
+                }
                 self.record_receipt(&transmission, now);
             }
         } else if has_progress {
-            self.record_standby_win(now);
+            self.record_hedge_result(call_id, true, now);
         } else if let Some(transmission) = oldest {
-            self.record_standby_receipt(&transmission, is_origin, now);
+            self.record_standby_receipt(call_id, &transmission, is_origin, now);
         }
     }
 
@@ -237,9 +239,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             let (has_lookup, sequence) =
                 (self.machine.has_lookup(), self.machine.get_next_sequence());
             has_progress = self.resolve_entries(now, apply_page(page));
-            if has_lookup || self.machine.get_next_sequence() > sequence {
-                self.record_standby_win(now);
-            }
+            let has_won = has_lookup || self.machine.get_next_sequence() > sequence;
+            self.record_hedge_result(call_id, has_won, now);
         }
         has_progress
     }
@@ -296,7 +297,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         now: Timestamp,
         sealer: &mut impl Sealer,
     ) -> Option<WriterAction> {
-        self.send_hedge(now);
+        self.send_hedges(now);
         if let Some(action) = self.actions.pop_front() {
             return Some(action);
         }

@@ -3,8 +3,9 @@
 //! A writer *hedges* an overdue submission: it keeps its call, and sends a copy on a standby call to
 //! another node. The standby *wins* if it proves the submission first, or if its copy is the one that
 //! commits. The writer leaves its node after two wins, or when [`super::NodeLatencies`] blames the node for
-//! its late receipts. The standby call also prepares a planned move: to the node that the current one
-//! suggests, or back to the preferred one.
+//! its late receipts. Only a timely receipt ends the hedging, so a node cannot hold a writer by committing a
+//! little. A standby call also prepares a planned move: to the node that the current one suggests, or back to
+//! the preferred one. See `journal/faulty-origins.md`.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -13,11 +14,15 @@ use nuvale_types::NodeId;
 
 use super::{ReceiptTiming, Transmission, Writer, WriterAction};
 use crate::health::Fault;
-use crate::timeouts::{MIN_PROBE_TIMEOUT, RETURN_BACKOFF, draw_probe_timeout};
+use crate::timeouts::{
+    MAX_PROBES, MAX_UNCONGESTED_LIMIT, MIN_PROBE_TIMEOUT, RETURN_BACKOFF, draw_probe_timeout,
+};
 use crate::{CallId, ClusterHealth, Failure, Timestamp};
 
 /// How often a busy writer looks at what other clients have learned about the nodes.
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// The same for a writer without inputs, whose hedge delay may still be that of an earlier stall of the cluster.
+const MAX_HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// What a healthy node may take for each byte of a writer's backlog: 100 MB/s.
 const TIME_PER_IN_FLIGHT_BYTE: Duration = Duration::from_nanos(10);
 /// Every node receives each hedge, so long ones add to the delay of a slow link that the quorum needs.
@@ -45,16 +50,19 @@ struct Standby {
     is_planned_move: bool,
     /// The first sequence number of the last hedge.
     hedged_sequence: Option<u64>,
-    /// It has not won that hedge yet, and gets no other.
+    /// It has not answered that hedge yet, and gets no other.
     is_undecided: bool,
     win_count: u32,
+    has_lost: bool,
 }
 
-/// A time in which entries have waited on the current call, and it has proved none.
+/// A time in which entries have waited on the current call, and it has proved none in time.
 #[derive(Clone, Copy)]
 struct Stall {
     started_at: Timestamp,
-    /// When the standby is replaced, or the next one tried.
+    /// Once set, only a hedge delay above `MAX_UNCONGESTED_LIMIT` revokes it.
+    overdue_at: Option<Timestamp>,
+    /// When the next standby is tried.
     retry_at: Timestamp,
 }
 
@@ -62,7 +70,8 @@ struct Stall {
 pub(super) struct Routing {
     /// Carries the submissions.
     pub call: Option<Call>,
-    standby: Option<Standby>,
+    /// Oldest first. The previous one stays open, because the newest may be as faulty as the current node.
+    standbys: Vec<Standby>,
     call_count: u64,
     stall: Option<Stall>,
     /// The standby calls since the last commit.
@@ -70,7 +79,7 @@ pub(super) struct Routing {
     /// Once between two commits, or a faulty node could hold a writer by breaking other connections.
     has_reconnected: bool,
     reconnect_time: Timestamp,
-    health_check_time: Timestamp,
+    health_checked_at: Option<Timestamp>,
     /// As of the last health check.
     hedge_delay: Duration,
     hedge_debt_bytes: usize,
@@ -84,12 +93,27 @@ pub(super) struct Routing {
 }
 
 impl Routing {
+    /// A late receipt then ends the hedging too.
+    fn may_be_congested(&self) -> bool {
+        self.hedge_delay > MAX_UNCONGESTED_LIMIT
+    }
+
     pub fn find_current_call(&mut self, call_id: CallId) -> Option<&mut Call> {
         self.call.as_mut().filter(|call| call.id == call_id)
     }
 
     pub fn find_standby_call(&mut self, call_id: CallId) -> Option<&mut Call> {
-        self.standby.as_mut().map(|standby| &mut standby.call).filter(|call| call.id == call_id)
+        self.find_standby(call_id).map(|standby| &mut standby.call)
+    }
+
+    fn find_standby(&mut self, call_id: CallId) -> Option<&mut Standby> {
+        self.standbys.iter_mut().find(|standby| standby.call.id == call_id)
+    }
+
+    /// Removes the newest standby for which `is_taken` holds.
+    fn take_standby(&mut self, is_taken: impl Fn(&Standby) -> bool) -> Option<Standby> {
+        let index = self.standbys.iter().rposition(is_taken)?;
+        Some(self.standbys.remove(index))
     }
 }
 
@@ -109,21 +133,26 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.actions.extend(call.map(|call| WriterAction::Close { call_id: call.id }));
     }
 
-    fn close_standby(&mut self) {
-        let standby = self.routing.standby.take();
-        self.close_call(standby.map(|standby| standby.call));
+    fn close_standbys(&mut self, is_closed: impl Fn(&Standby) -> bool) {
+        let closed = self.routing.standbys.extract_if(.., |standby| is_closed(standby));
+        self.actions.extend(closed.map(|standby| WriterAction::Close { call_id: standby.call.id }));
     }
 
     fn start_standby(&mut self, node_id: NodeId, is_planned_move: bool) {
-        self.close_standby();
+        self.close_standbys(|it| it.is_planned_move || it.has_lost || !it.call.is_open);
+        if self.routing.standbys.len() == MAX_PROBES {
+            let oldest = self.routing.standbys.remove(0);
+            self.close_call(Some(oldest.call));
+        }
         let call = self.start_call(node_id);
-        self.routing.standby = Some(Standby { is_planned_move, ..Standby::new(call) });
+        self.routing.standbys.push(Standby { is_planned_move, ..Standby::new(call) });
     }
 
     /// Makes `call` carry the submissions, and returns the one that did.
     fn switch_call(&mut self, call: Option<Call>, now: Timestamp) -> Option<Call> {
         let routing = &mut self.routing;
-        routing.stall = None;
+        // The next node may be faulty, and the debt would keep the writer from hedging there.
+        (routing.stall, routing.hedge_debt_bytes) = (None, 0);
         routing.return_time =
             now + RETURN_BACKOFF.draw_delay(routing.return_count, &mut self.random);
         self.node_id = call.map_or(self.node_id, |call| call.node_id);
@@ -131,13 +160,13 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         std::mem::replace(&mut routing.call, call)
     }
 
-    /// Continues on the standby call if it is open, or else on a new one.
+    /// Continues on the newest standby call that is open, or else on a new one.
     fn leave_node(&mut self, now: Timestamp) {
         self.routing.reconnect_time =
             now + self.rotation.record_failure(self.node_id, now, &mut self.random);
-        let next = self.routing.standby.take_if(|standby| standby.call.is_open);
+        let next = self.routing.take_standby(|standby| standby.call.is_open);
         // One that is still opening may wait seconds for the retransmission of its first packet.
-        self.close_standby();
+        self.close_standbys(|_| true);
         let previous = self.switch_call(next.map(|standby| standby.call), now);
         self.close_call(previous);
     }
@@ -164,7 +193,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     }
 
     pub(super) fn advance_routing(&mut self, now: Timestamp) {
-        if self.is_waiting() && now >= self.routing.health_check_time {
+        let is_recent = |time| now < time + HEALTH_CHECK_INTERVAL;
+        if self.is_waiting() && !self.routing.health_checked_at.is_some_and(is_recent) {
             self.check_health(now);
         }
         self.finish_planned_move(now);
@@ -177,62 +207,74 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             let retry_at = if is_open { now } else { now + MIN_PROBE_TIMEOUT };
             let debt_bytes = self.routing.hedge_debt_bytes.saturating_sub(HEDGE_DEBT_BYTES.start);
             let retry_at = retry_at.max(now + TIME_PER_DEBT_BYTE * debt_bytes as u32);
-            self.routing.stall.get_or_insert(Stall { started_at: now, retry_at });
+            self.routing.stall.get_or_insert(Stall { started_at: now, overdue_at: None, retry_at });
         } else {
             self.routing.stall = None;
         }
-        let is_overdue = self.is_overdue(now);
-        self.send_hedge(now);
+        let overdue_at = self.find_overdue_time().filter(|time| *time <= now);
+        self.routing.stall.iter_mut().for_each(|stall| stall.overdue_at = overdue_at);
+        let is_overdue = overdue_at.is_some();
+        self.send_hedges(now);
         if is_overdue && self.routing.stall.is_some_and(|stall| stall.retry_at <= now) {
             self.replace_standby(now);
         }
         // The entries of an outage stay in the client, and later share few signatures.
         self.machine.is_signing_paused = self.machine.has_submission_in_flight()
-            && (is_overdue || self.routing.standby.is_some_and(|it| it.is_ready_for_move()));
+            && (is_overdue || self.routing.standbys.iter().any(Standby::is_ready_for_move));
     }
 
     pub(super) fn get_routing_time(&self) -> Option<Timestamp> {
         if self.needs_call() {
             return Some(self.routing.reconnect_time);
         }
-        Some(self.find_overdue_time()?.max(self.routing.stall?.retry_at))
+        let stall = self.routing.stall?;
+        let check_time = self.routing.health_checked_at? + MAX_HEALTH_CHECK_INTERVAL;
+        Some(self.find_overdue_time()?.min(check_time).max(stall.retry_at))
     }
 
     fn find_overdue_time(&self) -> Option<Timestamp> {
-        let stalled_at = self.routing.stall?.started_at + self.machine.pacing.suggested_interval;
+        let stall = self.routing.stall?;
+        let stalled_at = stall.started_at + self.machine.pacing.suggested_interval;
         let backlog_time = TIME_PER_IN_FLIGHT_BYTE * self.machine.get_sent_bytes() as u32;
         // In a backlog the delay is long, and must leave the oldest entry time for two standbys.
         let max_delay = self.machine.get_deadline()?.saturating_sub(stalled_at) / 3;
-        Some(stalled_at + backlog_time + self.routing.hedge_delay.min(max_delay))
+        stall
+            .overdue_at
+            .filter(|_| !self.routing.may_be_congested())
+            .or(Some(stalled_at + backlog_time + self.routing.hedge_delay.min(max_delay)))
     }
 
     fn is_overdue(&self, now: Timestamp) -> bool {
         self.find_overdue_time().is_some_and(|time| time <= now)
     }
 
-    /// Asks an open standby for what the writer is waiting for, once.
-    pub(super) fn send_hedge(&mut self, now: Timestamp) {
+    /// Asks each open standby for what the writer is waiting for, once.
+    pub(super) fn send_hedges(&mut self, now: Timestamp) {
         let sequence = Some(self.machine.get_next_sequence());
-        let is_unused = |standby: &Standby| {
-            standby.call.is_open && !standby.is_undecided && standby.hedged_sequence != sequence
-        };
-        let Some(standby) = self.routing.standby.filter(|it| is_unused(it) && self.is_overdue(now))
-        else {
-            return;
-        };
-        let call_id = standby.call.id;
-        match self.machine.get_oldest_transmission(now) {
-            Some(transmission) => {
-                let bytes = self.routing.hedge_debt_bytes + transmission.submission.encoded().len();
-                self.routing.hedge_debt_bytes = bytes.min(HEDGE_DEBT_BYTES.end);
-                self.actions.push_back(WriterAction::Send { call_id, transmission })
+        for index in 0..self.routing.standbys.len() {
+            let standby = self.routing.standbys[index];
+            let is_unused = !standby.is_undecided && standby.hedged_sequence != sequence;
+            if !(standby.call.is_open && is_unused && self.is_overdue(now)) {
+                continue;
             }
-            None if self.machine.has_lookup() => self.send_standby_query(call_id),
-            None => return,
+            let call_id = standby.call.id;
+            match self.machine.get_oldest_transmission(now) {
+                Some(transmission) => {
+                    let bytes =
+                        self.routing.hedge_debt_bytes + transmission.submission.encoded().len();
+                    self.routing.hedge_debt_bytes = bytes.min(HEDGE_DEBT_BYTES.end);
+                    self.actions.push_back(WriterAction::Send { call_id, transmission })
+                }
+                None if self.machine.has_lookup() => self.send_standby_query(call_id),
+                None => return,
+            }
+            let hedged = &mut self.routing.standbys[index];
+            (hedged.hedged_sequence, hedged.is_undecided) = (sequence, true);
+            // One that keeps losing must not postpone the next standby.
+            if !standby.has_lost {
+                self.restart_standby_timeout(now);
+            }
         }
-        self.routing.standby =
-            Some(Standby { hedged_sequence: sequence, is_undecided: true, ..standby });
-        self.restart_standby_timeout(now);
     }
 
     fn restart_standby_timeout(&mut self, now: Timestamp) {
@@ -260,8 +302,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     }
 
     pub fn handle_opened(&mut self, call_id: CallId, now: Timestamp) {
-        let Routing { call, standby, .. } = &mut self.routing;
-        let mut calls = call.iter_mut().chain(standby.iter_mut().map(|standby| &mut standby.call));
+        let Routing { call, standbys, .. } = &mut self.routing;
+        let mut calls = call.iter_mut().chain(standbys.iter_mut().map(|standby| &mut standby.call));
         let Some(opened) = calls.find(|call| call.id == call_id) else { return };
         opened.is_open = true;
         self.rotation.router.health.lock_nodes().record_response(opened.node_id, now);
@@ -290,32 +332,52 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         }
     }
 
-    pub(super) fn record_standby_win(&mut self, now: Timestamp) {
-        let Some(standby) = &mut self.routing.standby else { return };
-        (standby.win_count, standby.is_undecided) = (standby.win_count + 1, false);
-        match standby.win_count < WINS_PER_MOVE {
-            // The budget limits the hedges that are in vain.
-            true => self.rotation.router.health.lock_nodes().refund_retry(standby.call.node_id),
-            false => self.leave_slow_node(now),
+    /// The standby of `call_id` has answered its hedge.
+    pub(super) fn record_hedge_result(&mut self, call_id: CallId, has_won: bool, now: Timestamp) {
+        let is_overdue = self.is_overdue(now);
+        let standby = self.routing.find_standby(call_id).expect("the call is a standby");
+        standby.is_undecided = false;
+        standby.win_count += u32::from(has_won);
+        standby.has_lost = !has_won;
+        if standby.win_count >= WINS_PER_MOVE {
+            self.close_standbys(|other| other.call.id != call_id);
+            self.leave_slow_node(now);
+        } else if has_won {
+            // The budget and the debt limit the hedges that are in vain.
+            self.rotation.router.health.lock_nodes().refund_retry(standby.call.node_id);
+            if std::mem::take(&mut self.routing.hedge_debt_bytes) > HEDGE_DEBT_BYTES.start {
+                self.routing.stall.iter_mut().for_each(|stall| stall.retry_at = now);
+            }
+        } else if !is_overdue && !standby.is_planned_move {
+            self.close_standbys(|other| other.call.id == call_id);
         }
     }
 
-    /// The standby has proved `transmission` after the current node. A hedge's commit answers both
+    /// The standby of `call_id` has proved `transmission` after another node. A hedge's commit answers all
     /// calls, so a node that withholds its batches can still answer first.
     pub(super) fn record_standby_receipt(
         &mut self,
+        call_id: CallId,
         transmission: &Transmission,
         is_origin: bool,
         now: Timestamp,
     ) {
         let sequence = Some(transmission.submission.first_sequence());
-        match self.routing.standby.filter(|standby| standby.hedged_sequence == sequence) {
-            Some(standby) if standby.is_undecided && is_origin => self.record_standby_win(now),
-            Some(standby) if standby.is_undecided && !standby.is_planned_move => {
-                self.close_standby()
-            }
-            _ => {}
+        let standby = self.routing.find_standby(call_id);
+        if standby.is_some_and(|it| it.is_undecided && it.hedged_sequence == sequence) {
+            self.record_hedge_result(call_id, is_origin, now);
         }
+    }
+
+    /// Whether the receipt of `transmission` leaves an overdue writer overdue. Its remaining submissions are then
+    /// hedged one after another, while its debt allows that.
+    pub(super) fn is_receipt_late(&self, transmission: &Transmission, now: Timestamp) -> bool {
+        let delay = self.routing.stall.and_then(|it| Some(it.overdue_at? - it.started_at));
+        delay.is_some_and(|delay| now > transmission.sent_at + delay)
+            && self.machine.has_submission_in_flight()
+            && self.routing.hedge_debt_bytes <= HEDGE_DEBT_BYTES.start
+            && !self.routing.may_be_congested()
+            && !self.rotation.is_pinned()
     }
 
     /// The current node has proved that entries are committed.
@@ -333,14 +395,13 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         let latency = now.saturating_sub(transmission.sent_at + backlog_time);
         let (sequence, group_interval) =
             (transmission.submission.first_sequence(), self.machine.pacing.suggested_interval);
-        let is_unneeded = |it: Standby| !it.is_planned_move && it.hedged_sequence != Some(sequence);
         let is_move_cheap = self.machine.get_sent_bytes() <= MAX_CHEAP_MOVE_BYTES;
         let receipt =
             ReceiptTiming { node_id: self.node_id, latency, group_interval, is_move_cheap };
         if !self.rotation.is_pinned() && self.get_health().record_receipt(receipt, now) {
             self.leave_slow_node(now);
-        } else if self.routing.standby.is_some_and(is_unneeded) {
-            self.close_standby();
+        } else if self.routing.stall.is_none() {
+            self.close_standbys(|it| !it.is_planned_move && it.hedged_sequence != Some(sequence));
         }
     }
 
@@ -355,7 +416,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             self.leave_node(now);
             node_id
         } else if let Some(&mut Call { node_id, .. }) = self.routing.find_standby_call(call_id) {
-            self.close_standby();
+            self.close_standbys(|standby| standby.call.id == call_id);
             let retry_at = now + self.routing.hedge_delay;
             self.routing.stall.iter_mut().for_each(|it| it.retry_at = it.retry_at.min(retry_at));
             node_id
@@ -379,7 +440,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     }
 
     fn check_health(&mut self, now: Timestamp) {
-        self.routing.health_check_time = now + HEALTH_CHECK_INTERVAL;
+        self.routing.health_checked_at = Some(now);
         self.routing.hedge_delay = match self.rotation.is_pinned() {
             true => draw_probe_timeout(self.node_count, 0, &mut self.random),
             false => self.get_health().get_hedge_delay(now),
@@ -407,7 +468,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     }
 
     fn reconnect_call(&mut self, now: Timestamp) {
-        self.close_standby();
+        self.close_standbys(|_| true);
         self.actions.push_back(WriterAction::DropConnection { node_id: self.node_id });
         let call = self.start_call(self.node_id);
         let previous = self.switch_call(Some(call), now);
@@ -425,7 +486,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         }
         if home != self.node_id
             && now >= routing.return_time
-            && routing.standby.is_none_or(|standby| standby.is_planned_move)
+            && routing.standbys.iter().all(|standby| standby.is_planned_move)
             && self.rotation.router.health.lock_nodes().try_take_return(home, now)
         {
             routing.return_time = now + RETURN_BACKOFF.draw_delay(0, &mut self.random);
@@ -437,13 +498,13 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     /// planned move first lets the current node answer what it has.
     fn finish_planned_move(&mut self, now: Timestamp) {
         let is_drained = !self.machine.has_submission_in_flight();
-        if let Some(next) = self.routing.standby.take_if(|it| is_drained && it.is_ready_for_move())
-        {
+        if let Some(next) = self.routing.take_standby(|it| is_drained && it.is_ready_for_move()) {
             self.routing.return_count += 1;
             // Until the new node's first receipt, one win takes the writer back.
-            self.routing.standby = self
-                .switch_call(Some(next.call), now)
-                .map(|call| Standby { win_count: WINS_PER_MOVE - 1, ..Standby::new(call) });
+            let previous = self.switch_call(Some(next.call), now);
+            let build_standby =
+                |call| Standby { win_count: WINS_PER_MOVE - 1, ..Standby::new(call) };
+            self.routing.standbys.extend(previous.map(build_standby));
         }
     }
 }
@@ -456,6 +517,7 @@ impl Standby {
             hedged_sequence: None,
             is_undecided: false,
             win_count: 0,
+            has_lost: false,
         }
     }
 

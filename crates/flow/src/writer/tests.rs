@@ -445,6 +445,45 @@ fn writer_moves_although_its_latency_grows_as_fast_as_time_passes() {
 }
 
 #[test]
+fn writer_leaves_a_node_that_commits_a_fraction_of_its_submissions() {
+    // The first interval never lets the writer become overdue, and the second does after each receipt.
+    for (interval_ms, move_time_ms) in [(10, 200), (30, 45)] {
+        let mut world = World::new(1);
+        world.run_steps(1000);
+        world.behaviors[0] = Behavior::Throttled(interval_ms * STEP);
+        world.clients[0].committed_at = world.now + STEP;
+        world.run_load(move_time_ms, 1, 1);
+        assert_eq!(world.count_writers_on(0), 0, "one receipt per {interval_ms} ms");
+    }
+}
+
+#[test]
+fn two_faulty_nodes_delay_no_writer_once_the_cluster_commits_again() {
+    for faulty_index in 1..7 {
+        let mut world = World::new(1);
+        world.behaviors = [Behavior::Censoring; 7];
+        world.run_load(500, 5, 1);
+        world.behaviors = [Behavior::Honest; 7];
+        (world.behaviors[0], world.behaviors[faulty_index]) =
+            (Behavior::Censoring, Behavior::Censoring);
+        assert!(world.wait_for_receipts() <= 10 * STEP, "node {faulty_index} is faulty");
+    }
+}
+
+#[test]
+fn a_stalled_writer_wakes_before_the_long_hedge_delay_of_an_earlier_stall_ends() {
+    let mut world = World::new(7);
+    world.behaviors = [Behavior::Paused; 7];
+    world.run_load(1000, 1000, 1);
+    world.behaviors = [Behavior::Honest; 7];
+    world.run_steps(30);
+    world.behaviors = [Behavior::Censoring; 7];
+    world.run_load(2, 2, 1);
+    let wake_time = world.clients[0].writer.get_wake_time().unwrap();
+    assert!((50 * STEP..=100 * STEP).contains(&(wake_time - world.now)));
+}
+
+#[test]
 fn backlog_of_an_outage_is_no_overload() {
     let mut world = World::new(1);
     world.behaviors = [Behavior::Paused; 7];
@@ -480,17 +519,47 @@ fn lasting_overload_rejects_entries_before_any_times_out() {
 }
 
 #[test]
+fn commit_latency_above_a_tenth_of_the_timeout_is_no_overload() {
+    let mut world = World::new(1);
+    world.behaviors = [Behavior::Delayed(Duration::from_millis(1600)); 7];
+    world.run_load(40_000, 20, 1);
+    world.wait_for_receipts();
+}
+
+#[test]
+fn slowdown_of_half_the_timeout_is_no_overload() {
+    let mut world = World::new(1);
+    world.run_load(1000, 20, LARGE_ENTRY_BYTES);
+    // A tenth of the offered load.
+    world.behaviors = [Behavior::Throttled(Duration::from_millis(400)); 7];
+    world.run_load(5000, 20, LARGE_ENTRY_BYTES);
+    world.behaviors = [Behavior::Honest; 7];
+    world.wait_for_receipts();
+}
+
+#[test]
+fn known_issue_backlog_of_an_overload_drains_within_a_quarter_of_the_timeout() {
+    let mut world = World::new(1);
+    // A third of the offered load.
+    world.behaviors = [Behavior::Throttled(Duration::from_millis(120)); 7];
+    world.run_load(12_000, 20, LARGE_ENTRY_BYTES);
+    world.run_steps(TIMEOUT.div_duration_f64(4 * STEP) as u32);
+    let has_drained = !world.clients[0].writer.is_waiting();
+    nuvale_test_support::expect_failure(has_drained && world.failed_count == 0);
+}
+
+#[test]
 fn backlog_commits_in_submissions_of_half_a_second_each() {
     let mut world = World::new(1);
     world.behaviors = [Behavior::Paused; 7];
     world.run_load(4500, 5, 1);
     (world.behaviors, world.send_count) = ([Behavior::Throttled(20 * STEP); 7], 0);
-    while world.send_count == 0 {
+    while world.send_count == world.resend_count {
         world.run_step();
     }
-    assert_eq!(world.send_count, 1, "the rest waits for the receipt");
+    assert_eq!(world.send_count - world.resend_count, 1, "the rest waits for the receipt");
     world.wait_for_receipts();
-    assert_eq!(world.send_count, 9);
+    assert_eq!((world.send_count, world.resend_count), (10, 1), "one hedge follows a late receipt");
 }
 
 #[test]
@@ -502,17 +571,49 @@ fn backlog_does_not_grow_while_a_commit_takes_over_a_second() {
 }
 
 #[test]
-fn known_issue_backlog_of_an_outage_drains_at_any_commit_latency() {
-    let has_drained = |latency: Duration| {
+fn backlog_of_an_outage_drains_at_any_commit_latency() {
+    for latency in [300, 450, 490, 500, 550, 700, 900].map(Duration::from_millis) {
         let mut world = World::new(1);
         world.behaviors = [Behavior::Paused; 7];
         world.run_load(5000, 20, 1);
         world.behaviors = [Behavior::Delayed(latency); 7];
         world.run_load(20_000, 20, 1);
-        world.wait_for_receipts() <= 2 * latency
-    };
-    let latencies = [300, 450, 490, 500, 550, 700, 900].map(Duration::from_millis);
-    nuvale_test_support::expect_failure(latencies.into_iter().all(has_drained));
+        assert!(world.wait_for_receipts() <= 2 * latency, "{latency:?}");
+    }
+}
+
+#[test]
+fn backlog_drains_although_the_commit_latency_rises_meanwhile() {
+    let (mut world, latency) = (World::new(1), Duration::from_millis(900));
+    world.behaviors = [Behavior::Paused; 7];
+    world.run_load(5000, 20, 1);
+    world.behaviors = [Behavior::Delayed(latency / 3); 7];
+    world.run_load(1000, 20, 1);
+    world.behaviors = [Behavior::Delayed(latency); 7];
+    world.run_load(40_000, 20, 1);
+    assert!(world.wait_for_receipts() <= 2 * latency);
+}
+
+#[test]
+fn entries_near_their_deadlines_are_sent_in_one_round() {
+    let mut world = World::new(1);
+    world.behaviors = [Behavior::Paused; 7];
+    world.run_load(9000, 20, 1);
+    world.behaviors = [Behavior::Delayed(Duration::from_millis(400)); 7];
+    world.run_load(500, 20, 1);
+    assert!(world.clients[0].committed.len() > 9000 / 20 / 3);
+    world.wait_for_receipts();
+}
+
+#[test]
+fn writers_reconnect_without_the_backoff_of_an_outage_once_a_node_has_answered() {
+    let mut world = World::new(70);
+    world.behaviors = [Behavior::Down; 7];
+    world.run_load(4000, 50, 1);
+    world.behaviors[..2].fill(Behavior::Honest);
+    // One backoff, which had begun before.
+    world.run_load(1500, 50, 1);
+    assert_eq!(world.clients.iter().filter(|client| client.committed.len() == 1).count(), 0);
 }
 
 #[test]

@@ -13,6 +13,7 @@ use tonic::{Request, Status};
 
 use super::connection::Caller;
 use super::read_pool::{ReadPermit, ReadPool};
+use super::turn_requests::TurnRequests;
 use crate::budget::Charge;
 use crate::membership::Membership;
 use crate::progress::{CommittedSize, SharedStatus};
@@ -22,7 +23,7 @@ const MAX_WAIT: Duration = Duration::from_secs(10);
 /// How often the read barrier tests whether a leader change has discarded its blocks.
 const DISCARD_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// What the futures and the timer of a call in progress are charged.
-const CALL_COST_BYTES: usize = 2 << 10;
+pub const CALL_COST_BYTES: usize = 2 << 10;
 
 /// Clients recognize these words.
 const UNLISTED_KEY: &str = "the key is not registered";
@@ -38,6 +39,7 @@ pub struct ServedLedger {
     pub security: Arc<SecurityRecorder>,
     pub key_holders: Arc<KeyHolders>,
     pub blocked_keys: Arc<BlockedKeys>,
+    pub turn_requests: TurnRequests,
 }
 
 impl ServedLedger {

@@ -16,6 +16,8 @@ use super::read::{MAX_PAGE_BYTES, Prefix, authorize_member_read, get_visible_sta
 
 /// A waiting call searches at most this often, so that a busy ledger does not wake it for each commit.
 const POLL_INTERVAL: Duration = Duration::from_millis(4);
+/// A repeating request is answered at most this often.
+const PUSH_INTERVAL: Duration = Duration::from_millis(16);
 /// A lookup of this many keys takes about 0.2 ms from memory, and does not wait for the member's reads.
 const MAX_APPEND_LOOKUP_KEYS: usize = 1024;
 /// A search for more entries runs in the read pool, even if it is in memory.
@@ -82,27 +84,72 @@ pub async fn select_entries(
     call: Call,
     request: proto::SelectEntriesRequest,
 ) -> Result<proto::SelectEntriesResponse, Status> {
+    if request.repeats {
+        return Err(Status::invalid_argument("`repeats` needs a framed connection"));
+    }
+    select_page(&call, request).await.map(|(response, _)| response)
+}
+
+/// Answers a request that `repeats`. Also returns the next request, and its delay.
+pub async fn select_next_entries(
+    call: Call,
+    mut request: proto::SelectEntriesRequest,
+) -> Result<(proto::SelectEntriesResponse, (proto::SelectEntriesRequest, Duration)), Status> {
+    let (response, known_size) = select_page(&call, request.clone()).await?;
+    let has_later_entries = response.end_position < known_size.min(request.until_position);
+    let is_backlog = has_later_entries && response.end_position > request.from_position;
+    request.from_position = request.from_position.max(response.end_position);
+    request.freshness.get_or_insert_default().known_size = known_size;
+    Ok((response, (request, if is_backlog { Duration::ZERO } else { PUSH_INTERVAL })))
+}
+
+async fn list_positions(
+    call: &Call,
+    selector: EntrySelector,
+    positions: std::ops::Range<u64>,
+    max_count: usize,
+) -> Result<proto::SelectEntriesResponse, Status> {
+    let EntrySelector::Recipient(member_id) = selector else {
+        return Err(Status::invalid_argument("`requests_positions` needs `recipient_id`"));
+    };
+    let end = positions.end;
+    let list = move |reader: LedgerReader<'_>| {
+        reader.list_inbox_positions(member_id, positions.clone(), max_count)
+    };
+    let positions = call.read_briefly(max_count * size_of::<u64>(), list).await?;
+    let end_position = positions.get(max_count - 1).map_or(end, |last| last + 1);
+    Ok(proto::SelectEntriesResponse { positions, end_position, ..Default::default() })
+}
+
+/// Also returns the size of the ledger that has answered.
+async fn select_page(
+    call: &Call,
+    request: proto::SelectEntriesRequest,
+) -> Result<(proto::SelectEntriesResponse, u64), Status> {
     let proto::SelectEntriesRequest { from_position, until_position, max_count, .. } = request;
-    let selector = authorize_selector(&call, request.selector)?;
+    let selector = authorize_selector(call, request.selector)?;
     let freshness = request.freshness.unwrap_or_default();
     let deadline = Instant::now() + get_wait(freshness);
-    let start = from_position.max(get_visible_start(&call).0);
+    let start = from_position.max(get_visible_start(call).0);
     if request.requests_count {
         call.wait_for_size(proto::Freshness { min_size: until_position, ..freshness }).await?;
         let positions = start.min(until_position)..until_position;
-        let count = count_entries(&call, &selector, positions, max_count).await?;
-        return Ok(proto::SelectEntriesResponse { count, ..Default::default() });
+        let count = count_entries(call, &selector, positions, max_count).await?;
+        return Ok((proto::SelectEntriesResponse { count, ..Default::default() }, until_position));
     }
     call.wait_for_size(freshness).await?;
     if request.awaits_entry {
-        wait_for_entry(&call, &selector, (start, until_position), deadline).await?;
+        wait_for_entry(call, &selector, (start, until_position), deadline).await?;
     }
-    let prefix = Prefix::from_newest_certificate(&call, freshness.known_size)?;
-    let end = until_position.min(prefix.size);
+    let prefix = Prefix::from_newest_certificate(call, freshness.known_size)?;
+    let (size, end) = (prefix.size, until_position.min(prefix.size));
     let positions = start.min(end)..end;
     let max_count = max_count.clamp(1, MAX_READ_LEAVES);
+    if request.requests_positions {
+        return Ok((list_positions(call, selector, positions, max_count as usize).await?, size));
+    }
     let brief_count =
-        count_entries(&call, &selector, positions.clone(), max_count.min(MAX_BRIEF_COUNT + 1))
+        count_entries(call, &selector, positions.clone(), max_count.min(MAX_BRIEF_COUNT + 1))
             .await?;
     let is_brief = brief_count <= MAX_BRIEF_COUNT;
     let max_entry_bytes =
@@ -132,7 +179,7 @@ pub async fn select_entries(
             range_proof: prefix.prove_runs(reader, run_positions)?,
             runs,
             end_position,
-            count: 0,
+            ..Default::default()
         })
     };
     let response = match is_brief {
@@ -140,7 +187,7 @@ pub async fn select_entries(
         false => call.read_ledger(page_bytes + MAX_PROOF_BYTES, read).await?,
     };
     call.record_runs("SelectEntries", None, &response.runs);
-    Ok(response)
+    Ok((response, size))
 }
 
 /// Returns the head, and a size of the ledger that includes it.
@@ -188,6 +235,8 @@ pub async fn find_keys(
     let (newest_head, size) = wait_for_stream_length(&call, stream, length, wait).await;
     let (Position(start), key_count) = (get_visible_start(&call), digests.len());
     let is_exact = request.is_length_exact;
+    let turn_request_id =
+        call.served.turn_requests.update_member(member_id, request.turn_request_id);
     let read = move |reader: LedgerReader<'_>| {
         let head = match is_exact && length < newest_head.next_sequence {
             true => read_earlier_head(reader, stream, length, size)?,
@@ -205,7 +254,7 @@ pub async fn find_keys(
             next_sequence,
             last_leaf_hash: encode_hashes(&[last_leaf_hash]),
         });
-        Ok(proto::FindKeysResponse { head, matches: matches.collect() })
+        Ok(proto::FindKeysResponse { head, matches: matches.collect(), turn_request_id })
     };
     match key_count <= MAX_APPEND_LOOKUP_KEYS {
         true => call.read_for_append(read).await.and_then(|it| call.check_role().map(|()| it)),

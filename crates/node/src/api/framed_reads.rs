@@ -16,12 +16,12 @@ use futures::{FutureExt, SinkExt, StreamExt};
 use nuvale_api::framing::{
     Answer, MAX_FRAMED_QUERY_BYTES, MAX_PIPELINED_READS, MessageCodec, Query,
 };
-use nuvale_api::proto::{FramedReadRequest, FramedReadResponse};
+use nuvale_api::proto::{FramedReadRequest, FramedReadResponse, SelectEntriesRequest};
 use nuvale_api::turn_pacer::record_request;
 use tokio_util::codec::Framed;
 use tonic::Status;
 
-use super::call::{Call, ServedLedger};
+use super::call::{CALL_COST_BYTES, Call, ServedLedger};
 use super::connection::{Caller, ClientConnection};
 use super::idle::IdleTimer;
 use super::read_pool::lower_thread_priority;
@@ -34,6 +34,7 @@ const THREAD_COUNT: usize = 2;
 const TURN_INTERVAL: Duration = Duration::from_millis(1);
 /// A connection lets the others of its thread run after this many requests.
 const REQUESTS_PER_TURN: usize = 64;
+const MAX_SHORT_QUERY_BYTES: usize = 1 << 10;
 /// A longer write buffer is released once it is empty.
 const MAX_IDLE_BUFFER_BYTES: usize = 16 << 10;
 
@@ -68,8 +69,15 @@ pub async fn serve_framed_reads(
     poll_fn(|task| session.poll_until_closed(task)).await
 }
 
-async fn answer_query(call: Call, query: Query) -> Result<Answer, Status> {
-    Ok(match query {
+/// The next request of one that repeats, and its delay.
+type Repetition = (SelectEntriesRequest, Duration);
+
+async fn answer_query(call: Call, query: Query) -> Result<(Answer, Option<Repetition>), Status> {
+    let answer = match query {
+        Query::SelectEntries(request) if request.repeats => {
+            let (response, repetition) = envelopes::select_next_entries(call, request).await?;
+            return Ok((Answer::SelectEntries(response), Some(repetition)));
+        }
         Query::Read(request) => Answer::Read(read::read(call, request).await?),
         Query::ReadStream(request) => Answer::ReadStream(read::read_stream(call, request).await?),
         Query::ListStreams(request) => {
@@ -85,7 +93,8 @@ async fn answer_query(call: Call, query: Query) -> Result<Answer, Status> {
         Query::GetInclusionProof(request) => {
             Answer::Proof(read::get_inclusion_proof(call, request).await?)
         }
-    })
+    };
+    Ok((answer, None))
 }
 
 struct Session {
@@ -95,7 +104,7 @@ struct Session {
     frames: Framed<ClientConnection, MessageCodec<FramedReadRequest>>,
     /// The memory of a write buffer that is longer than an idle one.
     charge: Charge,
-    reads: FuturesUnordered<BoxFuture<'static, FramedReadResponse>>,
+    reads: FuturesUnordered<BoxFuture<'static, (FramedReadResponse, Option<Repetition>)>>,
     /// One for each of `reads`, by request ID.
     cancellations: HashMap<u32, AbortHandle>,
     idle_timer: IdleTimer,
@@ -125,11 +134,14 @@ impl Session {
     fn poll_finished_reads(&mut self, task: &mut Context<'_>) -> Poll<io::Result<()>> {
         loop {
             ready!(SinkExt::<FramedReadResponse>::poll_ready_unpin(&mut self.frames, task))?;
-            let Poll::Ready(Some(response)) = self.reads.poll_next_unpin(task) else {
+            let Poll::Ready(Some((response, repetition))) = self.reads.poll_next_unpin(task) else {
                 return Poll::Ready(Ok(()));
             };
             self.idle_timer.record_activity();
             self.cancellations.remove(&response.request_id);
+            if let Some((request, delay)) = repetition {
+                self.start_query(response.request_id, Query::SelectEntries(request), delay)?;
+            }
             self.frames.start_send_unpin(response)?;
             let buffered_bytes = self.frames.write_buffer().len();
             if buffered_bytes > MAX_IDLE_BUFFER_BYTES.max(self.charge.get_amount()) {
@@ -148,14 +160,25 @@ impl Session {
     }
 
     fn handle_request(&mut self, frame: FramedReadRequest) -> io::Result<()> {
-        record_request(self.index);
         let FramedReadRequest { request_id, query } = frame;
         let Some(query) = query else {
             self.cancellations.get(&request_id).inspect(|read| read.abort());
             return Ok(());
         };
+        self.start_query(request_id, query, Duration::ZERO)
+    }
+
+    fn start_query(&mut self, request_id: u32, query: Query, delay: Duration) -> io::Result<()> {
+        record_request(self.index);
         let (served, caller) = (self.served.clone(), self.caller.clone());
         let (result, cancellation) = abortable(async move {
+            // A call's own charge covers a short request.
+            let long_bytes = Some(query.encoded_len()).filter(|it| *it > MAX_SHORT_QUERY_BYTES);
+            let _charge = long_bytes.map(|it| caller.requests.try_charge(2 * it)).transpose()?;
+            if !delay.is_zero() {
+                let _charge = caller.sessions.try_charge(CALL_COST_BYTES)?;
+                tokio::time::sleep(delay).await;
+            }
             answer_query(Call::start_for_caller(&served, caller)?, query).await
         });
         let is_repeated = self.cancellations.insert(request_id, cancellation).is_some();
@@ -166,7 +189,11 @@ impl Session {
         }
         let response = result.map(move |result| {
             let result = result.unwrap_or_else(|Aborted| Err(Status::cancelled("cancelled")));
-            FramedReadResponse::new(request_id, result)
+            let (result, repetition) = match result {
+                Ok((answer, repetition)) => (Ok(answer), repetition),
+                Err(status) => (Err(status), None),
+            };
+            (FramedReadResponse::new(request_id, result), repetition)
         });
         self.reads.push(response.boxed());
         Ok(())

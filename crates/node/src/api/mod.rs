@@ -20,6 +20,7 @@ mod read;
 mod read_pool;
 mod starting;
 mod times;
+mod turn_requests;
 
 use std::pin::pin;
 use std::sync::Arc;

@@ -1,5 +1,6 @@
 //! J4: fetches the history that precedes the snapshot, while the node votes.
 
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,8 +12,8 @@ use nuvale_execution::{Commit, ExecutedBlock, LostRange, LostRanges};
 use nuvale_storage::{HistoryWriter, Ledger, StorageError};
 use prometheus_client::metrics::counter::Counter;
 
+use super::SignedLosses;
 use super::service::{JoinClient, ReceivedReply};
-use super::{HistoryRate, SignedLosses};
 use crate::events::EventSender;
 
 const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(10);
@@ -29,7 +30,8 @@ pub struct Backfill {
     pub data_directory: PathBuf,
     pub events: EventSender,
     pub needs_restart: Arc<AtomicBool>,
-    pub rate: HistoryRate,
+    /// The operator's limit.
+    pub bytes_per_second: Option<NonZeroU64>,
     pub fetched_bytes: Counter,
 }
 
@@ -108,7 +110,7 @@ impl PartFetch<'_> {
 
 impl Backfill {
     /// Returns only with an error, because `writers` keep the history's scrubbers and archivers running.
-    pub fn run(mut self, mut writers: Vec<HistoryWriter>) -> anyhow::Result<()> {
+    pub fn run(self, mut writers: Vec<HistoryWriter>) -> anyhow::Result<()> {
         nuvale_storage::lower_thread_priority();
         self.fetch_history(&mut writers)?;
         if let Some(status) = self.ledger.find_history_status().filter(|it| it.is_complete) {
@@ -121,7 +123,7 @@ impl Backfill {
         }
     }
 
-    fn fetch_history(&mut self, writers: &mut [HistoryWriter]) -> anyhow::Result<()> {
+    fn fetch_history(&self, writers: &mut [HistoryWriter]) -> anyhow::Result<()> {
         let mut fetches = Vec::new();
         for writer in writers {
             fetches.extend(self.prepare_fetch(writer)?);
@@ -194,7 +196,7 @@ impl Backfill {
     }
 
     /// The parts start oldest first, each once the earlier ones are stalled.
-    fn send_requests(&mut self, fetches: &mut [PartFetch<'_>], lost: &LostRanges) {
+    fn send_requests(&self, fetches: &mut [PartFetch<'_>], lost: &LostRanges) {
         let client = &self.client;
         for fetch in &mut *fetches {
             fetch.progressed_at.get_or_insert_with(Instant::now);
@@ -206,7 +208,7 @@ impl Backfill {
         let is_active = |it: &&PartFetch<'_>| it.progressed_at.is_some() && !it.is_stalled(lost);
         let active_count = fetches.iter().filter(is_active).count().max(1);
         let bytes_per_second =
-            Some(self.rate.update_rate(self.fetched_bytes.get()).div_ceil(active_count as u64));
+            self.bytes_per_second.map(|it| it.get().div_ceil(active_count as u64));
         for fetch in fetches.iter_mut().filter(|fetch| fetch.progressed_at.is_some()) {
             while !fetch.writer.has_space() {
                 tracing::warn!(

@@ -4,7 +4,6 @@
 mod adoption;
 mod backfill;
 mod deferred_replay;
-mod history_rate;
 mod loss_exchange;
 mod service;
 mod signed_losses;
@@ -17,7 +16,6 @@ use nuvale_types::EpochChain;
 pub use self::adoption::{AdoptedSnapshot, Adoption};
 pub use self::backfill::Backfill;
 pub use self::deferred_replay::{IdleReplica, run_deferred_replays};
-pub use self::history_rate::HistoryRate;
 pub use self::loss_exchange::LossExchange;
 pub use self::service::{JoinClient, JoinService, ReceivedReply};
 pub use self::signed_losses::{SignedLosses, get_installed_loss_file, read_resume_states};

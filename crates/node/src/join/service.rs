@@ -10,7 +10,6 @@ use nuvale_consensus::{
 };
 use nuvale_flow::limits::MAX_READS_PER_PEER;
 use nuvale_flow::peer::Channel;
-use nuvale_storage::Ledger;
 use nuvale_types::encoding::encode;
 use nuvale_types::{Digest, Height, NodeId, PublicKey};
 use parking_lot::Mutex;
@@ -94,7 +93,7 @@ impl JoinService {
     /// Also returns the clients of the `join`, `history`, `repair` and `losses` threads.
     pub fn start(
         clock: Clock,
-        ledger: Arc<Ledger>,
+        stored_blocks: StoredBlocks,
         peers: Arc<Peers>,
         recorder: Arc<Mutex<SnapshotRecorder>>,
         losses: Arc<SignedLosses>,
@@ -106,7 +105,7 @@ impl JoinService {
         });
         let service = Arc::new(Self {
             clock,
-            stored_blocks: StoredBlocks::new(ledger, peers.clone()),
+            stored_blocks,
             peers,
             recorder,
             losses,
@@ -181,9 +180,11 @@ impl JoinHandler for Arc<JoinService> {
             JoinReply::Snapshot(_) => &self.snapshot_replies,
         };
         if let Some(permit) = queue.permits.try_acquire_permit(sender) {
-            // Hashing limits a transfer, and this is one of several threads. The fetcher finds an error again.
-            if let JoinReply::History { page, .. } = &mut reply {
+            // This is one of several threads, and the fetcher has one. It finds an error again.
+            if let JoinReply::History { epoch, page } = &mut reply {
                 page.decode_batches().ok();
+                let epochs = self.stored_blocks.ledger.get_epochs();
+                epochs.get_committee(*epoch).and_then(|it| page.verify_signatures(it)).ok();
             }
             // This fails once the node has nothing more to fetch.
             queue.sender.send((ReceivedReply { sender, host_key, reply }, permit)).ok();

@@ -6,10 +6,14 @@ mod epoch_proofs;
 mod frame;
 mod hello;
 mod inbound;
+mod inline_readers;
 mod link;
 mod origin_tag;
+mod reader;
 mod readers;
 mod socket;
+#[cfg(test)]
+mod tests;
 mod topology;
 
 use std::pin::pin;
@@ -27,8 +31,10 @@ pub use self::connection::Connector;
 pub use self::frame::Frame;
 use self::hello::{ALPN_PROTOCOL, HandshakeLog, read_hello, write_hello};
 pub use self::inbound::{Inbound, JoinHandler};
+pub use self::inline_readers::InlineReaders;
 use self::link::SOCKET_BUFFER_BYTES;
-pub use self::readers::{OpenConnection, PeerInputs, PeerReaders, QueuePermit, ReaderMailbox};
+pub use self::reader::{OpenConnection, QueuePermit, Reader, ReaderMailbox};
+pub use self::readers::{PeerInputs, PeerReaders};
 pub use self::topology::Peers;
 use crate::listener::{AcceptedSocket, accept_connections, accept_tls};
 use crate::membership::Membership;

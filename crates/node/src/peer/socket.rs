@@ -30,6 +30,15 @@ impl PeerSocket {
         self.state.lock().socket.register(registry, token)
     }
 
+    pub fn deregister(&self, registry: &Registry) -> io::Result<()> {
+        self.state.lock().socket.deregister(registry)
+    }
+
+    /// Whether the socket was full at the last write. An outbox has frames only then, or during a send.
+    pub fn has_backlog(&self) -> bool {
+        self.state.lock().socket.has_queued_bytes()
+    }
+
     pub fn read_into(&self, frames: &mut FrameBuffer, max_bytes: usize) -> io::Result<()> {
         self.state.lock().socket.read_into(frames, max_bytes)
     }

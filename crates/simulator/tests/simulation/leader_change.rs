@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use nuvale_consensus::{Envelope, Message, Report};
 use nuvale_simulator::{Packet, Scenario, Simulation, Violation};
-use nuvale_test_support::expect_failure;
 use nuvale_types::fixtures::derive_host_key;
 use nuvale_types::{Epoch, NodeId, Signature, SignedStatement, Statement, Timeout, View};
 
@@ -134,10 +133,10 @@ fn deliver_timeout(simulation: &mut Simulation, sender: usize, recipient: usize,
     simulation.deliver_packet(sender, recipient, Packet::Message(envelope));
 }
 
-/// Every third node sends only timeouts. As leader it sends a distant nomination to two honest nodes, in turn.
-/// With the timeouts of that pair, the other faulty ones can end the view of each honest leader before the nominee.
+/// Every third node sends only timeouts. As leader it sends one for a distant view to two honest nodes, in turn.
+/// If that pair repeated it, the other faulty ones could end the view of each honest leader up to that view.
 /// Returns whether an append commits within `timeout`.
-fn is_append_committed_despite_nominations(
+fn is_append_committed_despite_distant_timeouts(
     node_count: usize,
     timeout: Duration,
 ) -> Result<bool, Violation> {
@@ -165,7 +164,7 @@ fn is_append_committed_despite_nominations(
     let mut recipients =
         honest.iter().filter(|it| !faulty.contains(&((*it + node_count - 1) % node_count))).cycle();
     let deadline = simulation.get_time() + timeout;
-    let (mut handled_view, mut nominated_at, mut nominator) = (0, Duration::ZERO, first_leader);
+    let (mut handled_view, mut sent_at, mut distant_sender) = (0, Duration::ZERO, first_leader);
     while simulation.get_acknowledgements().is_empty() && simulation.get_time() < deadline {
         let views = honest.iter().map(|&index| simulation.get_status(index).view.0);
         let (view, now) = (views.min().expect("there are honest nodes"), simulation.get_time());
@@ -177,20 +176,17 @@ fn is_append_committed_despite_nominations(
             timeout_views.borrow().iter().filter(|it| **it >= last_skipped).count();
         let is_new_view = std::mem::replace(&mut handled_view, view) != view;
         if !faulty.contains(&leader) && is_new_view {
-            for sender in faulty.iter().copied().filter(|sender| *sender != nominator) {
+            for sender in faulty.iter().copied().filter(|sender| *sender != distant_sender) {
                 for &recipient in &honest {
                     deliver_timeout(&mut simulation, sender, recipient, last_skipped);
                 }
             }
-        } else if faulty.contains(&leader)
-            && follower_count < 2
-            && now >= nominated_at + POLL_INTERVAL
-        {
-            (nominated_at, nominator) = (now, leader);
+        } else if faulty.contains(&leader) && follower_count < 2 && now >= sent_at + POLL_INTERVAL {
+            (sent_at, distant_sender) = (now, leader);
             let recipient = *recipients.next().expect("the cycle has no end");
-            let nomination = (view..view + node_count as u64 - 1).rfind(precedes_faulty_leader);
-            let nomination = nomination.expect("the leaders rotate");
-            deliver_timeout(&mut simulation, leader, recipient, nomination);
+            let distant_view = (view..view + node_count as u64 - 1).rfind(precedes_faulty_leader);
+            let distant_view = distant_view.expect("the leaders rotate");
+            deliver_timeout(&mut simulation, leader, recipient, distant_view);
         }
         simulation.run_for(Duration::from_micros(500))?;
     }
@@ -199,17 +195,10 @@ fn is_append_committed_despite_nominations(
 }
 
 #[test]
-fn faulty_leaders_that_nominate_to_few_nodes_cannot_keep_skipping_the_honest_ones() {
-    assert_eq!(is_append_committed_despite_nominations(16, Duration::from_secs(120)), Ok(true));
-}
-
-#[test]
-fn known_issue_one_nomination_gives_faulty_nodes_no_run_of_views() {
-    expect_failure(is_append_committed_despite_nominations(16, Duration::from_secs(1)).unwrap());
-}
-
-#[test]
-#[ignore = "simulates minutes"]
-fn commits_of_31_nodes_resume_after_one_nomination() {
-    assert_eq!(is_append_committed_despite_nominations(31, Duration::from_secs(500)), Ok(true));
+fn a_faulty_leaders_distant_timeout_skips_no_honest_leader() {
+    for node_count in [16, 31] {
+        let result =
+            is_append_committed_despite_distant_timeouts(node_count, Duration::from_secs(1));
+        assert_eq!(result, Ok(true), "node_count is {node_count}");
+    }
 }

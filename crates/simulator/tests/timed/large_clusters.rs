@@ -10,18 +10,33 @@ use nuvale_test_support::expect_failure;
 /// 40 members append 1,500 entries a second on `lan`. The `steps` begin after the first second, and the
 /// run continues for `duration_s`.
 fn run_cluster(node_count: u16, duration_s: f64, steps: &[&str]) -> SimulationReport {
+    run_cluster_with_warmup(node_count, [1.0, duration_s], steps)
+}
+
+fn run_cluster_with_warmup(
+    node_count: u16,
+    [warmup_s, duration_s]: [f64; 2],
+    steps: &[&str],
+) -> SimulationReport {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
     let profile = Profile::load(&directory.join("profiles/lan.toml")).unwrap();
     let mut workload = Workload::load(&directory.join("peak.toml"), 0.01).unwrap();
     workload.member_count = 40;
-    workload.phases[0].duration_s = 1.0;
+    workload.phases[0].duration_s = warmup_s;
     workload.phases[1].duration_s = duration_s;
-    let steps: String = steps.iter().map(|step| format!("{{ at_s = 1, {step} }},")).collect();
+    let steps: String =
+        steps.iter().map(|step| format!("{{ at_s = {warmup_s}, {step} }},")).collect();
     let faults = FaultSchedule::parse(&format!("steps = [{steps}]")).unwrap();
     let report =
         Simulation { faults, ..Simulation::new(profile, workload, node_count) }.run().unwrap();
     assert_eq!(report.clients.total.failed_count, 0, "{report}");
     report
+}
+
+/// For each new leader, whether it has a fault.
+fn list_leader_faults(report: &SimulationReport) -> Vec<bool> {
+    let leaders = report.cluster.leader_changes.iter().map(|it| usize::from(it.leader_id.0));
+    leaders.map(|index| report.cluster.nodes[index].seconds[1].has_fault).collect()
 }
 
 #[test]
@@ -49,12 +64,11 @@ fn origins_and_clients_leave_paused_nodes_within_two_seconds() {
 }
 
 #[test]
-fn a_slow_machine_hands_the_view_past_other_slow_ones_and_only_once() {
+fn slow_machines_hand_the_view_over_until_a_fast_one_leads() {
     let step = r#"action = "slow", disk_factor = 20, nodes = ["leader", "leader+1", "leader+2"]"#;
-    let report = run_cluster(31, 3.0, &[step]);
-    assert!(matches!(report.cluster.leader_changes[..], [change] if change.at_s < 2.5), "{report}");
-    let leader = &report.cluster.nodes[usize::from(report.cluster.leader_changes[0].leader_id.0)];
-    assert!(!leader.seconds[2].has_fault, "{report}");
+    let report = run_cluster(31, 5.0, &[step]);
+    assert_eq!(list_leader_faults(&report), [true, true, false], "{report}");
+    assert!(report.cluster.leader_changes[2].at_s < 5.0, "{report}");
 }
 
 /// The nodes are equally fast, so each is in one run's ten, and one of those runs includes the collector.
@@ -142,10 +156,10 @@ fn known_issue_p99_is_under_50_ms_with_100_nodes() {
     expect_failure(report.clients.total.latency.p99_ms < 50.0);
 }
 
-/// The leader's disk becomes slow, so it nominates a node. Five of 16 report a latency of zero.
+/// The leader's disk becomes slow, so it hands over. Five of 16, its successor included, report a latency of zero.
 #[test]
-fn a_node_that_wins_the_leadership_by_a_false_latency_cannot_censor() {
-    let nodes = Vec::from_iter((1..6).map(|index| format!("leader+{}", 3 * index)));
+fn a_successor_with_a_false_latency_cannot_censor() {
+    let nodes = Vec::from_iter((0..5).map(|index| format!("leader+{}", 1 + 3 * index)));
     let steps = [
         r#"action = "slow", disk_factor = 20, nodes = ["leader"]"#,
         &format!(
@@ -153,9 +167,24 @@ fn a_node_that_wins_the_leadership_by_a_false_latency_cannot_censor() {
         ),
     ];
     let report = run_cluster(16, 2.0, &steps);
-    let leaders =
-        report.cluster.leader_changes.iter().map(|change| usize::from(change.leader_id.0));
-    let has_fault = leaders.map(|index| report.cluster.nodes[index].seconds[1].has_fault);
-    assert_eq!(Vec::from_iter(has_fault), [true, false], "{report}");
+    assert_eq!(list_leader_faults(&report), [true, false], "{report}");
     assert!(report.clients.total.latency.max_ms < 500.0, "{report}");
+}
+
+/// The delay begins once the clients have forgotten the latencies of the nodes at which they started.
+#[test]
+#[ignore = "takes minutes"]
+fn writers_leave_the_ingress_nodes_if_all_delay_their_batches_gradually() {
+    let run_delay =
+        |duration_s, steps: &[&str]| run_cluster_with_warmup(16, [32.0, duration_s], steps);
+    let mut nodes = run_delay(1.0, &[]).cluster.nodes;
+    // The ingress nodes have accepted the most connections.
+    nodes.sort_by_key(|node| node.seconds.iter().map(|it| it.opened_connection_count).sum::<u64>());
+    let ingress_ids = Vec::from_iter(nodes.iter().rev().take(3).map(|node| node.node_id.0));
+    let behavior = "understate-latency,withhold-timeouts,delay-own-batches";
+    let step = format!(r#"action = "behavior", behavior = "{behavior}", nodes = {ingress_ids:?}"#);
+    let report = run_delay(10.0, &[&step]);
+    // A writer can move from one delaying node to another, so an append can wait twice.
+    assert!((100.0..250.0).contains(&report.clients.total.latency.max_ms), "{report}");
+    assert!(report.clients.seconds[41].latency.p99_ms < 25.0, "{report}");
 }

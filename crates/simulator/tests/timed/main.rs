@@ -1,5 +1,6 @@
 //! Runs with the model of time, links and disks.
 
+mod full_links;
 mod large_clusters;
 mod outages;
 mod profiles;

@@ -17,6 +17,8 @@ use crate::{Extent, LogOffset, RawRecord, RecordKind, StorageError, StoredBlock}
 pub const MAX_READ_BLOCKS: u64 = 1024;
 /// Reading over the rest of a shorter block costs less than a separate read of the next header.
 const MIN_SKIPPED_BLOCK_BYTES: u32 = 32 << 10;
+/// The records of votes and certificates that follow one block, in a cluster of 100 nodes too.
+const MAX_GAP_BYTES: usize = 32 << 10;
 const MAX_HEADER_READ_BYTES: usize = 1 << 20;
 
 /// Consecutive committed blocks of one epoch.
@@ -26,6 +28,15 @@ pub struct BlockPage {
     pub blocks: Vec<StoredBlock>,
     /// Commits the epoch's last committed block. Present if the page reaches that block.
     pub certificate: Option<Arc<Certificate>>,
+    /// By the index of a block: the other records up to the next block, if the page's read has covered them.
+    pub(super) gaps: Vec<Option<(Extent, Bytes)>>,
+}
+
+/// The bytes between the first two of `extents`, if they are few.
+fn locate_short_gap(extents: &[Extent]) -> Option<Extent> {
+    let (offset, end) = (extents[0].get_end(), extents.get(1)?.offset);
+    let is_short = (offset..=offset.advance(MAX_GAP_BYTES)).contains(&end);
+    is_short.then(|| Extent { offset, length: end.byte - offset.byte })
 }
 
 impl Ledger {
@@ -69,23 +80,27 @@ impl Ledger {
         extents
             .truncate(count_within(extents.iter().map(|extent| extent.length as usize), max_bytes));
 
-        let mut blocks = Vec::with_capacity(extents.len());
-        for (row, bytes) in rows.iter().zip(self.log.read_extents(&extents)?) {
-            let Some(block) = self.parse_block(row, &bytes) else {
-                let error =
-                    self.report_damaged_block(start + blocks.len() as u64, row.extent.offset);
-                return if blocks.is_empty() {
-                    Err(error)
-                } else {
-                    Ok(BlockPage { blocks, certificate: None })
-                };
-            };
-            blocks.push(block);
+        let gaps = (0..extents.len()).map(|index| locate_short_gap(&extents[index..]));
+        let gaps = Vec::from_iter(gaps);
+        for (extent, gap) in extents.iter_mut().zip(&gaps) {
+            extent.length += gap.map_or(0, |gap| gap.length);
         }
-        let is_complete = start + blocks.len() as u64 == epoch_rows.end;
+
+        let mut page = BlockPage::default();
+        for ((row, gap), mut bytes) in rows.iter().zip(gaps).zip(self.log.read_extents(&extents)?) {
+            let gap_bytes = bytes.split_off(bytes.len().min(row.extent.length as usize));
+            let Some(block) = self.parse_block(row, &bytes) else {
+                let row_index = start + page.blocks.len() as u64;
+                let error = self.report_damaged_block(row_index, row.extent.offset);
+                return if page.blocks.is_empty() { Err(error) } else { Ok(page) };
+            };
+            page.blocks.push(block);
+            page.gaps.push(gap.map(|extent| (extent, gap_bytes)));
+        }
+        let is_complete = start + page.blocks.len() as u64 == epoch_rows.end;
         let certificate =
             certificate.filter(|certificate| is_complete && certificate.header.epoch == epoch);
-        Ok(BlockPage { blocks, certificate })
+        Ok(BlockPage { certificate, ..page })
     }
 
     /// Reads only the start of a committed block's record. Returns `None` if the header is damaged.

@@ -1,16 +1,17 @@
 //! Finds the earliest certificate in the log that commits an entry, which proves when it was recorded.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use nuvale_types::encoding::decode;
 use nuvale_types::{Block, Certificate, Header, Justification, Position};
 
-use super::LedgerReader;
 use super::block_search::search_range;
+use super::{BlockPage, Ledger, LedgerReader};
 use crate::file::PAGE_BYTES;
 use crate::file_id::FileId;
 use crate::log::LogScanner;
-use crate::{LogItem, RecordKind, StorageError};
+use crate::{LogItem, LogOffset, RecordKind, StorageError};
 
 /// Entries whose blocks are of one view and at most this far apart share a certificate.
 const MAX_GROUP_DURATION_MS: u64 = 250;
@@ -162,16 +163,45 @@ impl LedgerReader<'_> {
         self,
         header: &Header,
     ) -> Result<Vec<Arc<Certificate>>, StorageError> {
-        let mut certificates = Vec::new();
         let Some((store, offsets)) = self.ledger.locate_gap_after(header.epoch, header.height)?
         else {
-            return Ok(certificates);
+            return Ok(Vec::new());
         };
         self.check_disk_access()?;
         store.log.wait_until_durable(offsets.end)?;
-        let scanner =
-            LogScanner::new(store.log.segments.clone(), offsets.start).stop_at(offsets.end);
-        for item in scanner.with_durable_end(offsets.end).with_read_bytes(2 * PAGE_BYTES) {
+        store.collect_certificates(header, store.scan_gap(offsets))
+    }
+
+    /// The same for the block at `index` of `page`, which usually needs no further read.
+    pub fn read_certificates_in_page(
+        self,
+        page: &BlockPage,
+        index: usize,
+    ) -> Result<Vec<Arc<Certificate>>, StorageError> {
+        let header = &page.blocks[index].block.header;
+        let Some((extent, bytes)) = page.gaps[index].clone() else {
+            return self.read_certificates_after(header);
+        };
+        let store = self.ledger.find_store_of(header.epoch, header.height)?;
+        let scanner = store.scan_gap(extent.offset..extent.get_end()).with_first_bytes(bytes);
+        store.collect_certificates(header, scanner)
+    }
+}
+
+impl Ledger {
+    fn scan_gap(&self, offsets: Range<LogOffset>) -> LogScanner {
+        let scanner = LogScanner::new(self.log.segments.clone(), offsets.start);
+        scanner.stop_at(offsets.end).with_durable_end(offsets.end).with_read_bytes(2 * PAGE_BYTES)
+    }
+
+    /// `scanner` covers the gap after the block of `header`.
+    fn collect_certificates(
+        &self,
+        header: &Header,
+        scanner: LogScanner,
+    ) -> Result<Vec<Arc<Certificate>>, StorageError> {
+        let mut certificates = Vec::new();
+        for item in scanner {
             match item? {
                 LogItem::Record(record) if record.kind == RecordKind::Certificate => {
                     certificates.extend(decode(&record.body).ok());
@@ -179,7 +209,7 @@ impl LedgerReader<'_> {
                 LogItem::Record(_) | LogItem::TornTail(_) => {}
                 // A later certificate would give the entries a later time.
                 LogItem::Damage(damage) => {
-                    store.store_found_damage(None, FileId::Segment(damage.start.segment));
+                    self.store_found_damage(None, FileId::Segment(damage.start.segment));
                     return Err(StorageError::DamagedBlock {
                         epoch: header.epoch,
                         height: header.height,

@@ -228,6 +228,12 @@ impl LogScanner {
         self
     }
 
+    /// The caller has read `bytes` at the scan's offset, together with an intact record of that segment.
+    pub(crate) fn with_first_bytes(mut self, bytes: Bytes) -> Self {
+        (self.window.start, self.window.bytes) = (self.offset, bytes);
+        Self { is_header_valid: Some(true), ..self }
+    }
+
     /// Yields [`LogItem::decode_header`] of each block.
     pub fn into_headers(self) -> impl Iterator<Item = Result<(LogOffset, Header), StorageError>> {
         self.filter_map(|item| item.map(LogItem::decode_header).transpose())

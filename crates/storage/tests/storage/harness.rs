@@ -348,9 +348,10 @@ fn copy_entries(source: &Path, target: &Path) {
             fs::create_dir(&target).unwrap();
             copy_entries(&entry.path(), &target);
         } else if let Err(error) = fs::copy(entry.path(), target) {
-            // A running node may rename a temporary file after the listing.
+            // A running node may rename a temporary file after the listing, or remove the list of completed repairs.
             assert_eq!(error.kind(), std::io::ErrorKind::NotFound, "{:?}", entry.path());
-            assert_eq!(entry.path().extension(), Some("tmp".as_ref()), "{:?}", entry.path());
+            let is_temporary = entry.path().extension() == Some("tmp".as_ref());
+            assert!(is_temporary || entry.file_name() == "pending.repairs", "{:?}", entry.path());
         }
     }
 }

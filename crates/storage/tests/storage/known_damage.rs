@@ -106,6 +106,8 @@ fn damaged_certificate_fails_the_read_and_is_repaired() {
     let node = TestNode::open(directory.path(), build_options());
     let header = history.get_block(Epoch(0), Height(10)).block.header;
     node.storage.ledger.get_reader().read_certificates_after(&header).unwrap_err();
+    let page = node.storage.ledger.read_limited_blocks(Epoch(0), Height(10), 2, 1 << 20).unwrap();
+    node.storage.ledger.get_reader().read_certificates_in_page(&page, 0).unwrap_err();
     repair_known_damage(directory.path(), &node, &history);
 }
 

@@ -1,6 +1,7 @@
 //! Tests of data directories on real files.
 
 mod archive;
+mod bulk_reads;
 mod compression;
 mod continuations;
 mod crashes;

@@ -117,6 +117,6 @@ impl MockLedger {
         let last_leaf_hash =
             encode_hashes(&[entries.last().map_or(Digest::ZERO, Entry::compute_leaf_hash)]);
         let head = Some(proto::StreamHead { next_sequence: entries.len() as u64, last_leaf_hash });
-        proto::FindKeysResponse { head, matches: matches.collect() }
+        proto::FindKeysResponse { head, matches: matches.collect(), turn_request_id: None }
     }
 }

@@ -1,15 +1,17 @@
 //! Four nodes that serve one in-memory ledger, without consensus.
 
 mod envelopes;
+mod framed_reads;
 mod ledger;
 mod link;
 mod service;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use nuvale_api::framing::{FRAMED_READ_PROTOCOL, GRPC_PROTOCOL};
 use nuvale_api::proto::RefusalReason;
 use nuvale_api::proto::ledger_server::LedgerServer;
 use nuvale_api::tls::build_server_config;
@@ -61,7 +63,11 @@ pub enum Behavior {
     IgnoreEvidenceRequests,
     /// Selects the entries at these positions exactly if they do not match.
     InvertSelection(Vec<u64>),
-    /// Claims that every idempotency key is absent.
+    /// The same, only in the responses to a request that repeats.
+    InvertPushes(Vec<u64>),
+    /// Never answers a request that repeats.
+    WithholdPushes,
+    /// Claims that every idempotency key is absent, and that no writer has requested a turn.
     HideKeys,
     /// Looks up keys in the shortest prefix of their stream that the request allows.
     OutdateKeys,
@@ -102,6 +108,11 @@ pub struct MockNode {
     append_call_count: AtomicUsize,
     barrier_count: AtomicUsize,
     grpc_connection_count: AtomicUsize,
+    serves_framed_reads: AtomicBool,
+    /// On framed connections, apart from those that repeat.
+    selection_request_count: AtomicUsize,
+    key_lookup_count: AtomicUsize,
+    turn_request_id: Mutex<Option<u64>>,
     stall_signal: Notify,
     link: Arc<link::SharedLink>,
 }
@@ -144,6 +155,10 @@ impl MockCluster {
                 append_call_count: 0.into(),
                 barrier_count: 0.into(),
                 grpc_connection_count: 0.into(),
+                serves_framed_reads: false.into(),
+                selection_request_count: 0.into(),
+                key_lookup_count: 0.into(),
+                turn_request_id: Mutex::default(),
                 stall_signal: Notify::new(),
                 link: link.clone(),
             });
@@ -193,6 +208,19 @@ impl MockCluster {
 
     pub fn count_served_payload_bytes(&self) -> usize {
         self.nodes.iter().map(|node| node.payload_bytes.load(Ordering::Relaxed)).sum()
+    }
+
+    /// For later connections, and only the methods that a follower of an inbox calls.
+    pub fn enable_framed_reads(&self) {
+        self.nodes.iter().for_each(|node| node.serves_framed_reads.store(true, Ordering::Relaxed));
+    }
+
+    pub fn count_selection_requests(&self) -> usize {
+        self.nodes.iter().map(|node| node.selection_request_count.load(Ordering::Relaxed)).sum()
+    }
+
+    pub fn count_key_lookups(&self) -> usize {
+        self.nodes.iter().map(|node| node.key_lookup_count.load(Ordering::Relaxed)).sum()
     }
 
     pub fn count_short_pages(&self) -> usize {
@@ -250,7 +278,9 @@ async fn serve_node(node: Arc<MockNode>, listener: TcpListener) {
         };
         ledger.lock().get_committee().find_role(key).is_some()
     };
-    let config = build_server_config(&derive_host_key(node.id), Arc::new(is_allowed), &[b"h2"]);
+    let (host_key, is_allowed) = (derive_host_key(node.id), Arc::new(is_allowed));
+    let configs = [&[GRPC_PROTOCOL][..], &[FRAMED_READ_PROTOCOL, GRPC_PROTOCOL]]
+        .map(|protocols| build_server_config(&host_key, is_allowed.clone(), protocols));
     let (connections, incoming) = mpsc::unbounded_channel::<std::io::Result<_>>();
     let server = tonic::transport::Server::builder().serve_with_incoming(
         LedgerServer::new(service::MockService(node.clone())),
@@ -258,13 +288,18 @@ async fn serve_node(node: Arc<MockNode>, listener: TcpListener) {
     );
     tokio::spawn(server);
     while let Ok((stream, _)) = listener.accept().await {
+        let config = &configs[usize::from(node.serves_framed_reads.load(Ordering::Relaxed))];
         let (acceptor, connections) = (TlsAcceptor::from(config.clone()), connections.clone());
         let (link, node) = (link.clone(), node.clone());
         tokio::spawn(async move {
             stream.set_nodelay(true)?;
+            let stream = acceptor.accept(stream).await?;
+            if stream.get_ref().1.alpn_protocol() == Some(FRAMED_READ_PROTOCOL) {
+                return framed_reads::serve_framed_reads(service::MockService(node), stream).await;
+            }
             // A client that requested a framed protocol closes its connection unused.
             let mut is_counted = false;
-            let stream = InspectReader::new(acceptor.accept(stream).await?, |bytes: &[u8]| {
+            let stream = InspectReader::new(stream, |bytes: &[u8]| {
                 if !bytes.is_empty() && !std::mem::replace(&mut is_counted, true) {
                     node.grpc_connection_count.fetch_add(1, Ordering::Relaxed);
                 }

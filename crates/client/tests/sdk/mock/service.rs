@@ -275,7 +275,12 @@ impl Ledger for MockService {
     async fn find_keys(&self, request: Request<FindKeysRequest>) -> Answer<FindKeysResponse> {
         let mut request = request.into_inner();
         request.is_length_exact |= matches!(self.get_behavior(), Behavior::OutdateKeys);
+        self.0.key_lookup_count.fetch_add(1, Ordering::Relaxed);
+        let mut turn_request_id = self.0.turn_request_id.lock();
+        *turn_request_id = request.turn_request_id.or(*turn_request_id);
         let mut response = self.get_ledger()?.lock().find_keys(request);
+        response.turn_request_id =
+            turn_request_id.filter(|_| !matches!(self.get_behavior(), Behavior::HideKeys));
         response.matches.retain(|_| !matches!(self.get_behavior(), Behavior::HideKeys));
         Ok(Response::new(response))
     }

@@ -14,7 +14,13 @@ fn build_routes(node_count: u16, own_id: NodeId) -> Routes {
 fn build_roles() -> Roles {
     let ingress_ids = [0, 4, 8, 12].map(NodeId).into();
     let relay_ids = (3..31).rev().filter(|id| id % 4 != 0).map(NodeId).collect();
-    Roles { leader_id: NodeId(1), collector_id: NodeId(2), ingress_ids, relay_ids }
+    Roles {
+        leader_id: NodeId(1),
+        collector_id: NodeId(2),
+        ingress_ids,
+        relay_ids,
+        slow_ids: Vec::new(),
+    }
 }
 
 /// The relays of 50 batches.
@@ -40,6 +46,16 @@ fn every_connected_node_receives_a_batch_once_and_the_leader_directly() {
             assert!(reached.into_iter().eq(connected()));
         }
     }
+}
+
+#[test]
+fn the_leader_gets_the_first_copy() {
+    let (mut routes, roles) = (build_routes(31, ORIGIN), build_roles());
+    routes.set_roles(&roles);
+    assert_eq!(
+        routes.route_batch(Digest::ZERO, LARGE_BATCH_BYTES, |_| true)[0].node_id,
+        roles.leader_id
+    );
 }
 
 #[test]

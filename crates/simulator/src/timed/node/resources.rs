@@ -61,7 +61,7 @@ impl Resources {
             append: create_threads("append", 1),
             payload: create_threads("payload", worker_count),
             consensus: create_threads("consensus", 1),
-            catch_up: create_threads("catch-up", worker_count.div_ceil(2)),
+            catch_up: create_threads("catch-up", worker_count - worker_count / 4),
             committer: create_threads("committer", 1),
             log: create_threads("log", 1),
             enclave: create_threads("enclave", 2),

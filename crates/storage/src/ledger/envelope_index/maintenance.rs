@@ -26,6 +26,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A memtable becomes a run at this many postings or positions, which bounds what a restart reads again.
 const FLUSH_COUNT: usize = 1 << 19;
 const MERGE_STEP_POSTINGS: usize = 1 << 16;
+/// The filters of the newest 16 million keys stay in memory, because every new key probes them.
+const MAX_RESIDENT_FILTER_BYTES: usize = 32 << 20;
 
 pub(super) struct Maintenance {
     ledger: Arc<Ledger>,
@@ -38,6 +40,8 @@ pub(super) struct Maintenance {
     merges: Vec<Merge>,
     /// The start of a gap, as far as it has been read.
     backfill: Option<Memtable>,
+    /// The last full memtable, because new memory costs a page fault per 4 KiB while searches are locked out.
+    spare_memtable: Option<Memtable>,
     /// Their files are removed once no search uses them.
     replaced_runs: Vec<Arc<Run>>,
 }
@@ -52,16 +56,21 @@ impl Maintenance {
             is_loaded: false,
             merges: Vec::new(),
             backfill: None,
+            spare_memtable: None,
             replaced_runs: Vec::new(),
         }
     }
 
     pub fn run(mut self, stop: &StopSignal) {
         type Step = fn(&mut Maintenance) -> Result<bool, StorageError>;
-        let steps: [Step; 5] =
-            [Self::flush_if_due, Self::remove_runs, Self::fill_gap, Self::merge_runs, |it| {
-                it.ledger.update_key_window()
-            }];
+        let steps: [Step; 6] = [
+            Self::flush_if_due,
+            Self::remove_runs,
+            Self::select_resident_filters,
+            Self::fill_gap,
+            Self::merge_runs,
+            |it| it.ledger.update_key_window(),
+        ];
         let (mut retry_times, mut delay) = (steps.map(|_| Instant::now()), Duration::ZERO);
         while stop.sleep(delay).is_ok() {
             delay = POLL_INTERVAL;
@@ -152,7 +161,9 @@ impl Maintenance {
         let mut writer =
             RunWriter::create(&self.directory, memtable.positions.clone(), root, key_count)?;
         postings.into_iter().try_for_each(|posting| writer.push_posting(posting))?;
-        self.install_run(writer.finish()?);
+        let run = writer.finish()?;
+        run.set_filter_residency(true)?;
+        self.install_run(run);
         Ok(())
     }
 
@@ -176,13 +187,27 @@ impl Maintenance {
         let is_due = tables.active.count_postings().max((end - start) as usize) >= FLUSH_COUNT
             || (start < end && self.flushed_at.elapsed() >= self.flush_interval);
         if is_due && tables.frozen.is_none() {
-            let successor = tables.active.create_successor();
+            let mut successor =
+                self.spare_memtable.take().unwrap_or_else(|| tables.active.create_successor());
+            successor.reset(end);
             tables.frozen = Some(std::mem::replace(&mut tables.active, successor).into());
             self.flushed_at = Instant::now();
         }
         let Some(frozen) = tables.frozen.clone() else { return Ok(false) };
         drop(tables);
-        self.write_memtable(&frozen).map(|()| true)
+        self.write_memtable(&frozen)?;
+        self.spare_memtable =
+            Arc::into_inner(frozen).filter(|it| it.count_postings() >= FLUSH_COUNT);
+        Ok(true)
+    }
+
+    fn select_resident_filters(&mut self) -> Result<bool, StorageError> {
+        let (runs, mut filter_bytes) = (self.ledger.envelopes.tables.read().runs.clone(), 0);
+        for run in runs.iter().rev() {
+            filter_bytes += run.get_filter_bytes();
+            run.set_filter_residency(filter_bytes <= MAX_RESIDENT_FILTER_BYTES)?;
+        }
+        Ok(false)
     }
 
     /// The positions of a damaged run become a gap.

@@ -29,6 +29,13 @@ impl Memtable {
         }
     }
 
+    /// Like [`Memtable::new`], and keeps the memory.
+    pub fn reset(&mut self, start: u64) {
+        self.positions = start..start;
+        self.postings.clear();
+        self.last_indexes.clear();
+    }
+
     pub fn count_postings(&self) -> usize {
         self.postings.len()
     }

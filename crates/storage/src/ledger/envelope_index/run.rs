@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use nuvale_files::is_media_error;
 use nuvale_types::encoding::decode_prefix;
+use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 
 use super::page::{self, CONTENT_BYTES, RunHeader};
@@ -17,6 +18,9 @@ use super::posting::{Posting, Term};
 use crate::StorageError;
 use crate::error::IoContext;
 use crate::file::{PAGE_BYTES, discard_cached_range};
+
+/// One absent key in 16 passes this many of its filter bits.
+const RESIDENT_PROBE_COUNT: usize = 3;
 
 /// By the ID of the run, and page number.
 pub(super) type PageCache = Cache<(u64, u64), Arc<[u8]>>;
@@ -34,6 +38,8 @@ pub(super) struct Run {
     pub positions: Range<u64>,
     pub header: RunHeader,
     is_damaged: AtomicBool,
+    /// All pages of the filter, if the run is among the newest.
+    resident_filter: RwLock<Option<Vec<u8>>>,
 }
 
 pub(super) fn get_run_path(directory: &Path, positions: &Range<u64>) -> PathBuf {
@@ -73,7 +79,14 @@ impl Run {
     pub fn new(path: PathBuf, positions: Range<u64>, header: RunHeader) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
-        Self { id, path, positions, header, is_damaged: AtomicBool::new(false) }
+        Self {
+            id,
+            path,
+            positions,
+            header,
+            is_damaged: AtomicBool::new(false),
+            resident_filter: RwLock::default(),
+        }
     }
 
     /// Returns `None` unless `path` is a run with an intact header.
@@ -120,14 +133,55 @@ impl Run {
         Ok(content)
     }
 
+    pub fn get_filter_bytes(&self) -> usize {
+        page::get_filter_pages(self.header.key_count).count() * PAGE_BYTES
+    }
+
+    /// Loads or releases the filter's copy in memory.
+    pub fn set_filter_residency(&self, is_resident: bool) -> Result<(), StorageError> {
+        if self.resident_filter.read().is_some() != is_resident {
+            let read_filter = || self.read_pages(page::get_filter_pages(self.header.key_count));
+            let filter = is_resident.then(read_filter).transpose()?;
+            *self.resident_filter.write() = filter;
+        }
+        Ok(())
+    }
+
+    fn slice_filter_page<'filter>(&self, filter: &'filter [u8], key_hash: u64) -> &'filter [u8] {
+        let key_count = self.header.key_count;
+        let index =
+            page::get_filter_page(key_count, key_hash) - page::get_filter_pages(key_count).start;
+        &filter[index as usize * PAGE_BYTES..]
+    }
+
+    /// Appends one value for each of `searches`, which is false only if the run lacks its terms. It reads no page.
+    pub fn test_resident_filter(&self, searches: &[RangeInclusive<Term>], results: &mut Vec<bool>) {
+        let (filter, key_count) = (self.resident_filter.read(), self.header.key_count);
+        let filter = filter.as_deref().filter(|_| key_count > 0);
+        results.extend(searches.iter().map(|terms| {
+            filter.zip(terms.start().find_key_hash()).is_none_or(|(filter, hash)| {
+                let content = self.slice_filter_page(filter, hash);
+                // Without a branch, the cache misses of all keys overlap.
+                let bits = page::iter_filter_bits(hash).take(RESIDENT_PROBE_COUNT);
+                bits.fold(true, |is_set, (index, mask)| is_set & (content[index] & mask != 0))
+            })
+        }));
+    }
+
     /// False only if the run lacks `term`.
     fn may_have_term(&self, source: PageSource, term: Term) -> Result<bool, StorageError> {
         let Some(hash) = term.find_key_hash() else { return Ok(self.header.posting_count > 0) };
         if self.header.key_count == 0 {
             return Ok(false);
         }
-        let filter = self.get_page(source, page::get_filter_page(self.header.key_count, hash))?;
-        Ok(page::iter_filter_bits(hash).all(|(index, mask)| filter[index] & mask != 0))
+        let number = page::get_filter_page(self.header.key_count, hash);
+        let has_bits = |content: &[u8]| {
+            page::iter_filter_bits(hash).all(|(index, mask)| content[index] & mask != 0)
+        };
+        if let Some(filter) = self.resident_filter.read().as_deref() {
+            return Ok(has_bits(self.slice_filter_page(filter, hash)));
+        }
+        Ok(has_bits(&self.get_page(source, number)?))
     }
 
     /// Calls `accept` with the first `max_count` of `positions` of each of `terms`, which are of one group.

@@ -134,6 +134,17 @@ impl LedgerReader<'_> {
         Ok((entries, positions.start))
     }
 
+    /// The first `max_count` of `positions` whose entries have the recipient `member_id`. It reads no entry.
+    pub fn list_inbox_positions(
+        self,
+        member_id: MemberId,
+        positions: Range<u64>,
+        max_count: usize,
+    ) -> Result<Vec<u64>, StorageError> {
+        check_positions(positions.clone(), self.ledger.index.read().size())?;
+        self.find_candidates(EntrySelector::Recipient(member_id).get_terms(), positions, max_count)
+    }
+
     /// The number of matching entries, or `max_count` if that is lower. For a recipient it reads no entry.
     pub fn count_selected_entries(
         self,

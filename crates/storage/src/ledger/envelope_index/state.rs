@@ -14,8 +14,8 @@ use crate::StorageError;
 use crate::file::PAGE_BYTES;
 use crate::ledger::pacer::{BACKGROUND_READ_BYTES, Interruption};
 
-/// 32 MiB, which is the filters of 16 million keys. Further pages come from the kernel's cache or the disk.
-const CACHED_PAGE_COUNT: usize = 8_192;
+/// 16 MiB. Further pages come from the kernel's cache or the disk.
+const CACHED_PAGE_COUNT: usize = 4_096;
 /// An active memtable of this many postings (64 MiB) is dropped, and later derived from the log.
 const MAX_POSTING_COUNT: usize = 1 << 21;
 const SCRUBBED_PAGE_COUNT: u64 = (BACKGROUND_READ_BYTES / PAGE_BYTES) as u64;
@@ -154,9 +154,15 @@ impl EnvelopeIndex {
 
         let (mut found, source) = (Vec::new(), PageSource { cache: &self.cache, may_read_disk });
         let first_index = runs.partition_point(|run| run.positions.end <= positions.start);
-        for (terms, recent) in searches.iter().zip(recent) {
+        let runs =
+            &runs[first_index..runs.partition_point(|run| run.positions.start < positions.end)];
+        // By run, and then by search.
+        let mut may_have_terms = Vec::with_capacity(runs.len() * searches.len());
+        runs.iter().for_each(|run| run.test_resident_filter(searches, &mut may_have_terms));
+        for (search_index, (terms, recent)) in searches.iter().zip(recent).enumerate() {
             let mut scanned_end = positions.end;
-            for run in runs[first_index..].iter().take_while(|run| overlaps(&run.positions)) {
+            let may_have_term = may_have_terms.iter().skip(search_index).step_by(searches.len());
+            for (run, _) in runs.iter().zip(may_have_term).filter(|(_, may_have)| **may_have) {
                 run.visit_positions(source, terms, &positions, max_count, |position| {
                     found.push(position);
                     if found.len() > 2 * max_count {

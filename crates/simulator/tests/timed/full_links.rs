@@ -1,0 +1,33 @@
+//! Honest nodes whose links the load almost fills, so that the writers' copies could overload them.
+//! Every duration here is simulated.
+
+use std::path::Path;
+
+use nuvale_bench::faults::FaultSchedule;
+use nuvale_bench::workload::Workload;
+use nuvale_simulator::timed::{Profile, Simulation};
+use rayon::prelude::*;
+
+const FAULTS: &str =
+    r#"steps = [{ at_s = 1, action = "slow", delay_ms = 40, link_mbit_per_s = 20 }]"#;
+
+/// The 40 members share one process, and append 2,000 entries a second.
+fn measure_p50_ms(seed: u64) -> f64 {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let mut profile = Profile::load(&directory.join("profiles/lan.toml")).unwrap();
+    profile.clients.machine_count = 1;
+    let mut workload = Workload::load(&directory.join("peak.toml"), 2.0 / 150.0).unwrap();
+    (workload.member_count, workload.seed, workload.reads) = (40, seed, Default::default());
+    (workload.phases[0].duration_s, workload.phases[1].duration_s) = (1.0, 10.0);
+    let faults = FaultSchedule::parse(FAULTS).unwrap();
+    let simulation = Simulation::new(profile, workload, 7);
+    let report = Simulation { faults, seed, ..simulation }.run().unwrap();
+    assert_eq!(report.clients.total.failed_count, 0, "{report}");
+    report.clients.total.latency.p50_ms
+}
+
+#[test]
+fn hedges_and_moves_do_not_overload_links_that_carry_the_load() {
+    let p50_ms: Vec<_> = (0..8).into_par_iter().map(measure_p50_ms).collect();
+    assert!(p50_ms.iter().all(|it| *it < 500.0), "{p50_ms:?}");
+}
