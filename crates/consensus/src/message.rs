@@ -23,6 +23,7 @@ pub struct Envelope {
     pub message: Message,
 }
 
+/// A variant's index is its tag on the wire, so a variant stays as long as a supported protocol version has it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// S1.
@@ -98,6 +99,12 @@ pub enum Message {
     CommittedPage(BlockPage),
     /// Asks for the recipient's highest certificate of the envelope's epoch, which may have ended.
     FetchCertificate,
+    /// Release 0.8.0 sends it during catch-up, and keeps its rate without an answer. It is ignored.
+    FetchCommitLatency,
+    /// Release 0.8.0 answers [`Message::FetchCommitLatency`] with it. It is ignored.
+    CommitLatency {
+        latency_us: u32,
+    },
     /// For the recipient's transport: while this is set, the sender is catching up and has no use for
     /// new batches or for [live traffic](Message::is_live_traffic). A new connection resets it.
     PauseLiveTraffic(bool),
@@ -194,4 +201,32 @@ pub struct Acknowledgement {
     pub vote_latency_us: u32,
     /// The round trip within which the sender reaches a quorum, if it has measured that.
     pub distance_us: Option<u32>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// In the order of their tags in protocol version 5, which release 0.8.0 speaks.
+    const VARIANT_NAMES: &str = "Proposal Echoes Lock Votes Certificate Heartbeat Roles VoteLatency Timeouts Report \
+        NewView ViewStart FetchBlocks Blocks FetchBatches LostBatch QueryBatches HaveBatches \
+        OfferBatches BatchReceived SlowWrite FetchCommitted CommittedPage FetchCertificate \
+        FetchCommitLatency CommitLatency PauseLiveTraffic EpochEnded Poll PollReply Statements \
+        HaveStatements Clock RequestCloseSignature CloseSignature Evidence FetchEvidence \
+        RecoveryProof Probe ProbeReply";
+
+    /// Zeros are a valid body of most variants. The others are between them, so a shifted tag still shows.
+    #[test]
+    fn each_variant_keeps_its_tag_of_protocol_version_5() {
+        let mut decoded_count = 0;
+        for (tag, expected) in (0..).zip(VARIANT_NAMES.split_whitespace()) {
+            let bytes = [&[tag][..], &[0; 4096]].concat();
+            if let Ok(message) = Message::deserialize(&mut &bytes[..]) {
+                let text = format!("{message:?}");
+                assert_eq!(text.split([' ', '(']).next(), Some(expected), "tag is {tag}");
+                decoded_count += 1;
+            }
+        }
+        assert!(decoded_count >= 30, "decoded_count is {decoded_count}");
+    }
 }

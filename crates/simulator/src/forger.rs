@@ -183,6 +183,8 @@ impl Forgery<'_> {
             | Message::RecoveryProof(_)
             | Message::EpochEnded
             | Message::FetchCertificate
+            | Message::FetchCommitLatency
+            | Message::CommitLatency { .. }
             | Message::LostBatch(_)
             | Message::PauseLiveTraffic(_) => {}
         }

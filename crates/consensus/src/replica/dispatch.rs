@@ -82,7 +82,9 @@ impl Replica {
                 self.environment.clock.handle_announcement(sender, announcement, &self.config, now);
             }
             Message::PauseLiveTraffic(true) => self.availability.served_batches.remove_peer(sender),
-            Message::PauseLiveTraffic(false) => {}
+            Message::PauseLiveTraffic(false)
+            | Message::FetchCommitLatency
+            | Message::CommitLatency { .. } => {}
             Message::FetchCommitted(request) => {
                 self.environment.outbox.push(Output::ServePage {
                     recipient: sender,
@@ -203,6 +205,8 @@ impl Replica {
             | Message::Clock(_)
             | Message::FetchCommitted(_)
             | Message::FetchCertificate
+            | Message::FetchCommitLatency
+            | Message::CommitLatency { .. }
             | Message::PauseLiveTraffic(_)
             | Message::EpochEnded => {}
         }
