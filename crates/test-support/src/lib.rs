@@ -1,7 +1,7 @@
 //! The only way to mark an expected failure. This crate depends on no other, so every test can use it.
 //!
-//! A test computes whether the product behaved correctly, and passes that value to one of these functions.
-//! They catch no panic, so a broken setup fails the test.
+//! A test computes whether the product behaved correctly, and passes that value to [`expect_failure`].
+//! It catches no panic, so a broken setup fails the test.
 
 use std::io::Write;
 
@@ -13,16 +13,7 @@ use std::io::Write;
 #[track_caller]
 pub fn expect_failure(is_correct: bool) {
     assert!(!is_correct, "unexpected pass: assert the condition, and remove the known issue");
-    print_outcome("XFAIL");
-}
-
-/// Marks a condition that depends on real time or on the scheduling of threads, so either outcome passes.
-pub fn allow_timing_failure(is_correct: bool) {
-    print_outcome(if is_correct { "XPASS" } else { "XFAIL" });
-}
-
-fn print_outcome(outcome: &str) {
-    let line = format!("{outcome} {}\n", std::thread::current().name().unwrap_or_default());
+    let line = format!("XFAIL {}\n", std::thread::current().name().unwrap_or_default());
     // The test harness would capture the output of `eprintln!`.
     std::io::stderr().write_all(line.as_bytes()).unwrap();
 }

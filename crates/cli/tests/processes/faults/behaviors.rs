@@ -1,12 +1,13 @@
 //! Each behavior on the leader, on a follower and in pairs, under load.
 
-use nuvale_test_support::allow_timing_failure;
 use nuvale_types::{CommitRule, EvidenceKind, NodeId};
 
-use super::evidence::{ExpectedEvidence, check_offline_verification};
-use super::pinned_view::{ViewMode, inject_fault};
+use super::evidence::{ExpectedEvidence, check_offline_verification, has_equivocated};
+use super::pinned_view::{ViewMode, inject_fault, repeat_injection};
 use super::recorded_load::{LoadShape, RecordedLoad};
-use super::{get_successor, set_behavior, start_cluster, wait_until_replaced};
+use super::{
+    find_view_and_leader, get_successor, set_behavior, start_cluster, wait_until_replaced,
+};
 use crate::support::TestCluster;
 
 /// Nodes are selected by how many views after the current leader they lead.
@@ -53,13 +54,14 @@ async fn check_recovery(cluster: &mut TestCluster, expected: &ExpectedEvidence) 
     }
 }
 
-async fn check_faults(faults: &[(u16, &str)], view_mode: ViewMode) {
+/// Returns `None` if an unpinned view ends before its leader has equivocated.
+async fn check_faults(faults: &[(u16, &str)], view_mode: ViewMode) -> Option<()> {
     let mut cluster = start_cluster(CommitRule::Hybrid, 8).await;
     let load = RecordedLoad::start(&cluster, LoadShape::LIGHT).await;
     let mut pinned = view_mode.pin_view(&cluster).await;
-    let leader = match &pinned {
-        Some(pinned) => pinned.leader_id,
-        None => cluster.find_leader().await.unwrap(),
+    let (view, leader) = match &pinned {
+        Some(pinned) => (pinned.view, pinned.leader_id),
+        None => find_view_and_leader(&cluster).await,
     };
     let faults: Vec<_> =
         faults.iter().map(|&(rank, behavior)| (get_successor(leader, rank), behavior)).collect();
@@ -67,7 +69,7 @@ async fn check_faults(faults: &[(u16, &str)], view_mode: ViewMode) {
     for &(node_id, behavior) in faults.iter().rev() {
         inject_fault(&cluster, pinned.as_mut(), node_id, behavior).await;
     }
-    let mut expected = predict_evidence(leader, &faults);
+    let expected = predict_evidence(leader, &faults);
     if let Some(pinned) = pinned {
         if expected.required.contains(&(leader, EvidenceKind::ConflictingProposals)) {
             let append = cluster.append_lines(0, "in both branches");
@@ -85,14 +87,12 @@ async fn check_faults(faults: &[(u16, &str)], view_mode: ViewMode) {
     // The load may have ended before the faults began. `censor` omits the entries of member 0.
     cluster.append_lines(0, "during the fault").await;
     load.finish_and_check(&cluster).await;
-    let has_fault_occurred =
-        view_mode == ViewMode::Pinned || expected.retain_formed_evidence(&cluster).await;
+    if view_mode == ViewMode::Unpinned && !has_equivocated(&cluster, view, leader).await {
+        return None;
+    }
     // A withholding leader harms nobody unless clients send to it. Whether the default delay is slow
     // depends on this machine's speed, so `slow_leaders` checks that replacement with a longer one.
-    if has_fault_occurred
-        && faults[0].0 == leader
-        && !["withhold-batches", "slow-leader"].contains(&faults[0].1)
-    {
+    if faults[0].0 == leader && !["withhold-batches", "slow-leader"].contains(&faults[0].1) {
         wait_until_replaced(&cluster, leader).await;
     }
     let lines = expected.wait_for_evidence(&cluster).await;
@@ -106,16 +106,14 @@ async fn check_faults(faults: &[(u16, &str)], view_mode: ViewMode) {
         cluster.start_and_wait().await;
         expected.wait_for_evidence(&cluster).await;
     }
-    if view_mode == ViewMode::Unpinned {
-        allow_timing_failure(has_fault_occurred);
-    }
+    Some(())
 }
 
 macro_rules! define_tests {
     ($view_mode:expr; $($name:ident: $faults:expr;)*) => {$(
         #[tokio::test]
         async fn $name() {
-            check_faults(&$faults, $view_mode).await;
+            repeat_injection(async || check_faults(&$faults, $view_mode).await).await;
         }
     )*};
 }

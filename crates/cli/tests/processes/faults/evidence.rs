@@ -1,14 +1,12 @@
 //! P5: what the nodes must hold after a fault.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
 
-use nuvale_types::{Evidence, EvidenceKind, NodeId};
+use nuvale_types::{Evidence, EvidenceKind, NodeId, View};
 use serde_json::Value;
 
+use super::has_view_ended;
 use crate::support::{TestCluster, wait_until};
-
-const UNPINNED_EVIDENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct ExpectedEvidence {
     pub faulty_nodes: BTreeSet<NodeId>,
@@ -28,10 +26,20 @@ fn summarize_evidence(lines: &[Value]) -> BTreeSet<(NodeId, EvidenceKind)> {
     lines.iter().map(parse).map(|evidence| (evidence.node_id, evidence.kind)).collect()
 }
 
-/// Reads the node's own log, so the result is independent of the nodes' evidence.
-pub fn has_equivocated(cluster: &TestCluster, node_id: NodeId) -> bool {
-    let log = std::fs::read_to_string(cluster.get_log_file(node_id)).unwrap();
-    log.contains("sent conflicting proposals")
+/// Call it after a later entry has committed. Reads the leader's own log, so the result is independent
+/// of the nodes' evidence.
+///
+/// # Panics
+///
+/// If the leader has committed that entry in `view` without an equivocation.
+pub async fn has_equivocated(cluster: &TestCluster, view: View, leader: NodeId) -> bool {
+    let log = std::fs::read_to_string(cluster.get_log_file(leader)).unwrap();
+    let has_equivocated = log.contains("sent conflicting proposals");
+    assert!(
+        has_equivocated || has_view_ended(cluster, view).await,
+        "the leader of {view} did not equivocate"
+    );
+    has_equivocated
 }
 
 impl ExpectedEvidence {
@@ -44,29 +52,6 @@ impl ExpectedEvidence {
 
     pub fn list_honest_nodes(&self, cluster: &TestCluster) -> Vec<NodeId> {
         cluster.list_nodes().into_iter().filter(|id| !self.faulty_nodes.contains(id)).collect()
-    }
-
-    /// Drops from `required` what no honest node has within [`UNPINNED_EVIDENCE_TIMEOUT`], because
-    /// an unpinned view can end before the fault. Proposals that were sent stay required. Returns whether
-    /// nothing is dropped.
-    pub async fn retain_formed_evidence(&mut self, cluster: &TestCluster) -> bool {
-        let deadline = Instant::now() + UNPINNED_EVIDENCE_TIMEOUT;
-        let mut formed = BTreeSet::new();
-        while Instant::now() < deadline {
-            for node_id in self.list_honest_nodes(cluster) {
-                formed.extend(summarize_evidence(&read_evidence(cluster, node_id).await));
-                if formed.is_superset(&self.required) {
-                    return true;
-                }
-            }
-            tokio::time::sleep(Duration::from_millis(200)).await;
-        }
-        let required_count = self.required.len();
-        self.required.retain(|evidence @ (node_id, kind)| {
-            formed.contains(evidence)
-                || *kind == EvidenceKind::ConflictingProposals && has_equivocated(cluster, *node_id)
-        });
-        self.required.len() == required_count
     }
 
     /// Waits until each honest node has the required evidence, and returns what the last one has.

@@ -9,17 +9,17 @@ use std::fs;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use nuvale_client::{CommittedEntry, StreamWriter};
-use nuvale_test_support::allow_timing_failure;
 use nuvale_types::{CommitRule, EvidenceKind, NodeId};
 
-use super::evidence::{ExpectedEvidence, check_offline_verification};
-use super::pinned_view::{ViewMode, inject_fault};
+use super::evidence::{ExpectedEvidence, check_offline_verification, has_equivocated};
+use super::pinned_view::{ViewMode, inject_fault, repeat_injection};
 use super::recorded_load::{LoadShape, RecordedLoad};
 use super::{find_view_and_leader, get_successor, open_writer, start_tuned_cluster};
 use crate::support::{TestCluster, wait_until};
 
 const MIN_UNCOMMITTED_ENTRY_COUNT: u64 = 7500;
 
+#[derive(Clone, Copy)]
 struct Scenario {
     member_count: u32,
     load: LoadShape,
@@ -68,6 +68,11 @@ async fn wait_for_uncommitted_entries(cluster: &TestCluster, node_ids: &[NodeId]
 }
 
 async fn run_scenario(scenario: Scenario, view_mode: ViewMode) {
+    repeat_injection(async || try_scenario(scenario, view_mode).await).await;
+}
+
+/// Returns `None` if an unpinned view ends before its leader has equivocated, or commits a part of the burst.
+async fn try_scenario(scenario: Scenario, view_mode: ViewMode) -> Option<()> {
     let cluster =
         start_tuned_cluster(CommitRule::Hybrid, scenario.member_count, scenario.view_timeout_ms)
             .await;
@@ -83,7 +88,7 @@ async fn run_scenario(scenario: Scenario, view_mode: ViewMode) {
     let [leader, vote_hider, honest_node] = [0, 2, 3].map(|rank| get_successor(leader_id, rank));
     let member_ids = 0..scenario.burst.member_count;
     let writers = join_all(member_ids.map(|id| open_writer(&cluster, id, honest_node))).await;
-    let mut expected = ExpectedEvidence::from_required(&[
+    let expected = ExpectedEvidence::from_required(&[
         (leader, EvidenceKind::ConflictingProposals),
         (vote_hider, EvidenceKind::HiddenVote),
     ]);
@@ -101,21 +106,20 @@ async fn run_scenario(scenario: Scenario, view_mode: ViewMode) {
     load.finish_and_check(&cluster).await;
     let positions: BTreeSet<_> = burst.iter().map(|entry| entry.position).collect();
     assert_eq!(positions.len(), writers.len() * scenario.burst.entries_per_member);
-    assert!(burst.iter().all(|entry| entry.certificate().header.view > faulty_view));
-
-    let has_fault_occurred =
-        view_mode == ViewMode::Pinned || expected.retain_formed_evidence(&cluster).await;
-    let lines = expected.wait_for_evidence(&cluster).await;
-    if !lines.is_empty() {
-        check_offline_verification(&cluster, &lines).await;
+    if !has_equivocated(&cluster, faulty_view, leader).await {
+        return None;
     }
+    let lines = expected.wait_for_evidence(&cluster).await;
+    check_offline_verification(&cluster, &lines).await;
     let count = find_highest_uncommitted_count(&cluster, &honest_ids);
     eprintln!("the leader changed with {count} uncommitted entries");
-    let has_backlog = count >= MIN_UNCOMMITTED_ENTRY_COUNT;
-    match view_mode {
-        ViewMode::Pinned => assert!(has_backlog, "only {count} entries were uncommitted"),
-        ViewMode::Unpinned => allow_timing_failure(has_fault_occurred && has_backlog),
+    let has_kept_burst = burst.iter().all(|entry| entry.certificate().header.view > faulty_view);
+    // An unpinned view ends at the first conflict, with however many entries have arrived.
+    if view_mode == ViewMode::Pinned {
+        assert!(has_kept_burst, "an entry of the burst has committed in {faulty_view}");
+        assert!(count >= MIN_UNCOMMITTED_ENTRY_COUNT, "only {count} entries were uncommitted");
     }
+    has_kept_burst.then_some(())
 }
 
 const BURST_UNDER_LOAD: Scenario = Scenario {

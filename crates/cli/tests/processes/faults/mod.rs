@@ -81,6 +81,10 @@ async fn find_view_and_leader(cluster: &TestCluster) -> (View, NodeId) {
     (status.view, status.leader_id)
 }
 
+async fn has_view_ended(cluster: &TestCluster, view: View) -> bool {
+    find_view_and_leader(cluster).await.0 > view
+}
+
 async fn wait_until_replaced(cluster: &TestCluster, leader: NodeId) {
     let is_replaced = async || cluster.find_leader().await.unwrap() != leader;
     wait_until("the leader is replaced", is_replaced).await;

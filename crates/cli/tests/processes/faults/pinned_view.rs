@@ -6,10 +6,12 @@ use nuvale_types::{NodeId, View};
 
 use crate::support::{TestCluster, wait_until};
 
+const MAX_INJECTION_COUNT: usize = 20;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ViewMode {
     Pinned,
-    /// The view can end before the fault occurs, which is an expected failure.
+    /// Every message is delivered, so the view can end before the fault occurs.
     Unpinned,
 }
 
@@ -77,6 +79,18 @@ impl PinnedView {
         cluster.wait_for_log(self.leader_id, "sent conflicting proposals").await;
         self.release_timeouts(cluster).await;
     }
+}
+
+/// Repeats `inject` while it returns `None`, which means that the view has ended before its leader's fault.
+/// Each call starts a new cluster. A test therefore never passes without its fault.
+pub async fn repeat_injection<T>(inject: impl AsyncFn() -> Option<T>) -> T {
+    for _ in 0..MAX_INJECTION_COUNT {
+        if let Some(result) = inject().await {
+            return result;
+        }
+        eprintln!("the view has ended before the fault");
+    }
+    panic!("the fault occurred in none of {MAX_INJECTION_COUNT} clusters");
 }
 
 /// Without `pinned`, the fault races the nodes' timeouts and certificate fetches.

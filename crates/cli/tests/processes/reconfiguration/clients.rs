@@ -1,7 +1,6 @@
 //! Changes of the members, auditors and operators.
 
 use nuvale_client::ClientOptions;
-use nuvale_test_support::allow_timing_failure;
 use nuvale_types::Position;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
@@ -34,33 +33,17 @@ async fn added_and_rekeyed_members_append_from_the_genesis() {
 
 #[tokio::test]
 async fn revoked_keys_cannot_connect_append_read_or_sign() {
-    assert!(check_revoked_keys("15s").await, "the append before the revocation timed out");
-}
-
-/// A loaded machine can exceed that timeout.
-#[tokio::test]
-async fn a_member_appends_within_3_s_until_its_key_is_revoked() {
-    allow_timing_failure(check_revoked_keys("3s").await);
-}
-
-/// Returns false if the append before the revocation exceeds `append_timeout`.
-async fn check_revoked_keys(append_timeout: &str) -> bool {
     let cluster = TestCluster::start(4).await;
     let load = Load::start(&cluster).await;
     let auditor_key = cluster.get_directory().get_auditor_key_file();
     let connected = cluster.create_client(&auditor_key, ClientOptions::default()).unwrap();
     connected.read(Position(0), 1, 0).await.unwrap();
     // The command sends its second entry again until the timeout, and no attempt may commit.
-    let arguments = format!("append --timeout {append_timeout} --lines -");
-    let mut appender = cluster.invoke_as_member(3, &arguments).spawn();
+    let mut appender = cluster.invoke_as_member(3, "append --timeout 15s --lines -").spawn();
     let mut input = appender.stdin.take().unwrap();
     let mut receipts = BufReader::new(appender.stdout.take().unwrap()).lines();
-    let write_result = input.write_all(b"before the revocation\n").await;
-    if write_result.is_err() || receipts.next_line().await.unwrap().is_none() {
-        Outcome::collect(appender).await.expect_exit_code(3);
-        cluster.verify_from_genesis(&load.finish().await).await;
-        return false;
-    }
+    input.write_all(b"before the revocation\n").await.unwrap();
+    receipts.next_line().await.unwrap().expect("the append before the revocation has a receipt");
 
     cluster.change_configuration("--revoke member:3 --revoke auditor:0 --revoke operator:3").await;
     // A receipt from each node shows that all of them are in the new epoch.
@@ -82,7 +65,6 @@ async fn check_revoked_keys(append_timeout: &str) -> bool {
     let sign = cluster.invoke_as_operator("configuration sign --key operators/3.key next.json");
     sign.expect_error(1, "not that of an operator of epoch 1").await;
     cluster.verify_from_genesis(&load.finish().await).await;
-    true
 }
 
 #[tokio::test]

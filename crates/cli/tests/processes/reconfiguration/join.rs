@@ -6,7 +6,6 @@ use std::time::Instant;
 use nuvale_api::files::read_key_file;
 use nuvale_client::ClientOptions;
 use nuvale_execution::{CommittedState, Replay};
-use nuvale_test_support::allow_timing_failure;
 use nuvale_testkit::local_cluster::{ClusterSpecification, StatePart};
 use nuvale_types::{Committee, MemberId, NodeId, StreamId, StreamKey};
 use serde_json::Value;
@@ -99,17 +98,7 @@ async fn a_new_node_votes_before_it_has_the_history_and_refuses_to_answer_for_it
         let unpinned = cluster.invoke_as_member(OLD_MEMBER, &format!("{command} --timeout 60s"));
         assert_eq!(unpinned.read_json().await[0]["position"], last);
     };
-    // On a loaded machine, this timeout can precede the node's first response.
-    let is_refused_within_2_s = async |command: &String| {
-        let pinned =
-            cluster.invoke_as_member(OLD_MEMBER, &format!("{command} --node 7 --timeout 2s"));
-        pinned.run().await.expect_exit_code(3).stderr.contains("not yet fetched this part")
-    };
-    let (_, timely_refusals) = tokio::join!(
-        futures::future::join_all(commands.iter().map(check_command)),
-        futures::future::join_all(commands.iter().map(is_refused_within_2_s)),
-    );
-    allow_timing_failure(!timely_refusals.contains(&false));
+    futures::future::join_all(commands.iter().map(check_command)).await;
     let (member_id, stream_id) = (MemberId(OLD_MEMBER), StreamId(0));
     let key_file = cluster.get_directory().get_member_key_file(member_id);
     let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };

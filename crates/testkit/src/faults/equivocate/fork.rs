@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use nuvale_consensus::{Envelope, Input, Message, Output, Recipients, Timestamp};
-use nuvale_types::{Batch, BlockId, NodeId, StreamKey, Submission};
+use nuvale_types::{Batch, BlockId, Height, NodeId, StreamKey, Submission};
 
 use super::twin::Twin;
 use crate::faults::behavior::{Context, reveals_chain};
@@ -17,14 +17,20 @@ const MAX_REMEMBERED_PROPOSALS: usize = 1024;
 struct Branch {
     audience: BTreeSet<NodeId>,
     proposals: BTreeSet<BlockId>,
+    /// The messages that wait for [`Fork::send_queued_messages`].
+    queue: Vec<(Recipients, Message)>,
 }
 
 impl Branch {
     fn new(audience: impl Iterator<Item = NodeId>) -> Self {
-        Self { audience: audience.collect(), proposals: BTreeSet::new() }
+        Self { audience: audience.collect(), proposals: BTreeSet::new(), queue: Vec::new() }
     }
 
-    fn send_message(&mut self, context: &mut Context, recipients: Recipients, message: Message) {
+    fn get_height(&self) -> Option<Height> {
+        self.proposals.iter().map(|block| block.height).max()
+    }
+
+    fn queue_message(&mut self, context: &mut Context, recipients: Recipients, message: Message) {
         let mut early_vote = None;
         if let Message::Proposal { block, .. } = &message {
             let id = block.header.compute_id();
@@ -37,10 +43,14 @@ impl Branch {
                 self.proposals.pop_first();
             }
         }
-        let messages = [Some(message), early_vote.map(|vote| Message::Votes(vec![vote]))];
+        self.queue.push((recipients, message));
+        self.queue.extend(early_vote.map(|vote| (recipients, Message::Votes(vec![vote]))));
+    }
+
+    fn send_messages(&self, context: &mut Context, messages: &[(Recipients, Message)]) {
         for &node_id in &self.audience {
-            if [Recipients::All, Recipients::One(node_id)].contains(&recipients) {
-                for message in messages.iter().flatten() {
+            for (recipients, message) in messages {
+                if [Recipients::All, Recipients::One(node_id)].contains(recipients) {
                     context.send_message(Recipients::One(node_id), message.clone());
                 }
             }
@@ -86,7 +96,7 @@ pub(super) struct Fork {
     twin_branch: Branch,
     delayed: Option<DelayedBatches>,
     remaining_swap_count: usize,
-    has_logged_conflict: bool,
+    has_conflict: bool,
 }
 
 impl Fork {
@@ -102,7 +112,7 @@ impl Fork {
             twin_branch: Branch::new(upper_half.into_iter()),
             delayed: None,
             remaining_swap_count: SWAP_COUNT,
-            has_logged_conflict: false,
+            has_conflict: false,
         }
     }
 
@@ -177,8 +187,8 @@ impl Fork {
     pub fn route_replica_output(&mut self, context: &mut Context, output: Output) {
         match output {
             Output::Send(recipients, Envelope { message, .. }) if reveals_chain(&message) => {
-                self.replica_branch.send_message(context, recipients, message);
-                self.log_first_conflict();
+                self.replica_branch.queue_message(context, recipients, message);
+                self.send_queued_messages(context);
             }
             _ => context.emit_output(output),
         }
@@ -190,9 +200,27 @@ impl Fork {
         }
         for (recipients, message) in self.twin.advance(context) {
             if reveals_chain(&message) {
-                self.twin_branch.send_message(context, recipients, message);
-                self.log_first_conflict();
+                self.twin_branch.queue_message(context, recipients, message);
+                self.send_queued_messages(context);
             }
+        }
+    }
+
+    /// Sends the first conflicting proposals together. A half that has no proposal would fetch the
+    /// other half's block after `fetch_delay`, and join that branch. Until then, the leader with the
+    /// higher proposal waits, and the other one sends its heartbeats to both halves.
+    fn send_queued_messages(&mut self, context: &mut Context) {
+        self.log_first_conflict();
+        let mut branches = [&mut self.replica_branch, &mut self.twin_branch];
+        if self.has_conflict || branches[0].get_height() == branches[1].get_height() {
+            for branch in branches {
+                let messages = std::mem::take(&mut branch.queue);
+                branch.send_messages(context, &messages);
+            }
+        } else {
+            branches.sort_by_key(|branch| branch.get_height());
+            let messages = std::mem::take(&mut branches[0].queue);
+            branches.iter().for_each(|branch| branch.send_messages(context, &messages));
         }
     }
 
@@ -202,8 +230,8 @@ impl Fork {
         let has_conflict = |block: &BlockId| {
             second.iter().any(|other| other.height == block.height && other != block)
         };
-        if !self.has_logged_conflict && first.iter().any(has_conflict) {
-            self.has_logged_conflict = true;
+        if !self.has_conflict && first.iter().any(has_conflict) {
+            self.has_conflict = true;
             tracing::info!("sent conflicting proposals");
         }
     }
