@@ -179,15 +179,17 @@ async fn an_append_behind_a_chain_keeps_its_own_deadline() {
 /// Expected to fail: each commit restarts the timeout of a chain that waits for space.
 #[tokio::test]
 async fn known_issue_a_waiting_chain_ends_within_its_timeout() {
+    // A stall of this length would fail the calls, as a correct timeout does.
+    let timeout = 10 * SHORT_TIMEOUT;
     let mock = MockCluster::start().await;
-    mock.set_all_behaviors(&Behavior::DelayReceipts(SHORT_TIMEOUT / 20));
-    let client =
-        mock.build_client_with(ClientOptions { timeout: SHORT_TIMEOUT, ..Default::default() });
+    mock.set_all_behaviors(&Behavior::DelayReceipts(timeout / 100));
+    let client = mock.build_client_with(ClientOptions { timeout, ..Default::default() });
     let options = StreamOptions { max_queued_bytes: 1, ..Default::default() };
     let writer = client.open_stream(STREAM.stream_id, options).await.unwrap();
     let append = async |payload| writer.start_chain().append_when_ready(payload).await.await;
-    let calls = join_all(build_payloads("entry", 200).into_iter().map(append));
-    nuvale_test_support::expect_failure(timeout(SHORT_TIMEOUT * 2, calls).await.is_ok());
+    // One entry commits at a time, so the last one waits for at least 1.2 timeouts.
+    let results = join_all(build_payloads("entry", 121).into_iter().map(append)).await;
+    nuvale_test_support::expect_failure(results.last().unwrap().is_err());
 }
 
 #[tokio::test]

@@ -1,11 +1,9 @@
 //! Known issues of a configuration change that some nodes have missed.
 
-use std::time::Duration;
-
 use nuvale_test_support::expect_failure;
 use nuvale_types::NodeId;
 
-use crate::support::TestCluster;
+use crate::support::{TestCluster, wait_until};
 
 /// Node 0 has the proof that removes node 4, which is its only source of the old epoch's last blocks (C9).
 #[tokio::test]
@@ -16,6 +14,9 @@ async fn a_lagging_node_refuses_the_connection_of_a_removed_node() {
     cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
     cluster.kill_nodes(&[1, 2, 3].map(NodeId)).unwrap();
     cluster.start_node(NodeId(0)).unwrap();
-    let catch_up = cluster.wait_for_log(NodeId(0), "entered epoch epoch=1");
-    expect_failure(tokio::time::timeout(Duration::from_secs(30), catch_up).await.is_err());
+    // A slow machine only delays this wait. Its timeout fails the test once the node refuses the connection.
+    let read_log = || std::fs::read_to_string(cluster.get_log_file(NodeId(0))).unwrap();
+    let has_caught_up = || read_log().contains("entered epoch epoch=1");
+    wait_until("node 0 has the blocks of node 4", async || has_caught_up()).await;
+    expect_failure(!has_caught_up());
 }
