@@ -61,8 +61,9 @@ async fn activate_latest_version(cluster: &TestCluster) {
         cluster.invoke_as_operator("status --json").run().await.parse_lines()[0]["format_version"]
             .clone()
     };
-    assert_eq!(get_version().await, 1);
-    cluster.change_configuration(&format!("--format-version {}", FormatVersion::LATEST)).await;
+    if get_version().await != FormatVersion::LATEST.0 {
+        cluster.change_configuration(&format!("--format-version {}", FormatVersion::LATEST)).await;
+    }
     assert_eq!(get_version().await, FormatVersion::LATEST.0);
 }
 

@@ -121,6 +121,32 @@ async fn check_cluster_fixture(release: &str) {
     assert_no_damage(&cluster);
 }
 
+/// Member 1 has sent member 2 three payments with keys and references.
+async fn check_stored_payments(release: &str) {
+    let (_guard, mut cluster) = open_cluster_fixture(release).await;
+    cluster.run_as_operator("verify --require-complete expected/statement.jsonl").await;
+    let list_payments = |lines: Vec<Value>| {
+        let receipts = lines.iter().filter(|line| line["member_id"] == 1);
+        Vec::from_iter(
+            receipts.map(|line| ["position", "payload_base64"].map(|it| line[it].clone())),
+        )
+    };
+    let expected = list_payments(read_lines(&cluster, "expected/statement.jsonl"));
+    assert_eq!(expected.len(), 3);
+
+    cluster.start_all_nodes().unwrap();
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    for node_id in cluster.list_nodes() {
+        let read_payments = async |command: &str| {
+            let arguments = format!("{command} --node {node_id} --timeout 60s");
+            list_payments(cluster.invoke_as_member(2, &arguments).read_json().await)
+        };
+        assert_eq!(read_payments("inbox").await, expected, "node {node_id}");
+        let found = read_payments("find invoice-1").await;
+        assert_eq!(found, expected[1..2], "node {node_id}");
+    }
+}
+
 async fn check_loss_fixture(release: &str) {
     let (_guard, mut cluster) = open_fixture(&format!("releases/{release}-loss.tar.xz")).await;
     let mut receipts = read_lines(&cluster, "expected/receipts.jsonl");
@@ -179,7 +205,10 @@ test_fixtures! {
     cluster_of_0_5_0_continues: check_cluster_fixture("0.5.0"),
     cluster_of_0_6_0_continues: check_cluster_fixture("0.6.0"),
     cluster_of_0_7_0_continues: check_cluster_fixture("0.7.0"),
+    cluster_of_0_8_0_continues: check_cluster_fixture("0.8.0"),
+    payments_of_0_8_0_stay_readable: check_stored_payments("0.8.0"),
     signed_loss_of_0_5_0_stays_accepted: check_loss_fixture("0.5.0"),
     signed_loss_of_0_6_0_stays_accepted: check_loss_fixture("0.6.0"),
     signed_loss_of_0_7_0_stays_accepted: check_loss_fixture("0.7.0"),
+    signed_loss_of_0_8_0_stays_accepted: check_loss_fixture("0.8.0"),
 }
