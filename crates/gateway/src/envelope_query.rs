@@ -1,13 +1,15 @@
 //! The parts of a request that form an envelope.
 
 use axum::extract::Request;
+use axum::http::HeaderMap;
 use nuvale_client::Envelope;
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
+use sfv::{BareItem, Item, Parser};
 
 use crate::error::{ApiError, ErrorCode};
 
-pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
+const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,11 +39,75 @@ pub async fn require_utf8_query(request: Request) -> Result<Request, ApiError> {
     Err(if request.method().is_safe() { error } else { error.with_append_outcome(0) })
 }
 
+pub fn parse_key_header(headers: &HeaderMap) -> Result<String, ApiError> {
+    let key = match Vec::from_iter(headers.get_all(IDEMPOTENCY_KEY))[..] {
+        [value] => str::from_utf8(value.as_bytes()).ok().and_then(parse_key_value),
+        _ => None,
+    };
+    key.ok_or_else(|| {
+        ErrorCode::InvalidRequest.with_message(
+            "expected one Idempotency-Key header with one key: an RFC 9651 string or display \
+             string without parameters, or UTF-8 text without a double quote, comma or semicolon",
+        )
+    })
+}
+
+/// Returns `None` for a value that senders may take for different keys. A proxy joins duplicate headers with
+/// a comma (RFC 9110, 5.3), and a parameter may or may not be meant to distinguish two keys.
+fn parse_key_value(value: &str) -> Option<String> {
+    if !value.contains(['"', ',', ';']) {
+        return Some(value.into());
+    }
+    let item = Parser::new(value).parse::<Item>().ok().filter(|item| item.params.is_empty())?;
+    match item.bare_item {
+        BareItem::String(key) => Some(key.into()),
+        BareItem::DisplayString(key) => Some(key),
+        _ => None,
+    }
+}
+
 /// For a route that would not honor the header, whose sender relies on it.
 pub fn refuse_key_header(request: &Request, advice: &str) -> Result<(), ApiError> {
     match request.headers().contains_key(IDEMPOTENCY_KEY) {
         true => Err(ErrorCode::InvalidRequest
             .with_message(format_args!("this route takes no Idempotency-Key header: {advice}"))),
         false => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_values(values: &[&str]) -> Option<String> {
+        let headers = values
+            .iter()
+            .map(|it| (IDEMPOTENCY_KEY.parse().unwrap(), it.as_bytes().try_into().unwrap()));
+        parse_key_header(&HeaderMap::from_iter(headers)).ok()
+    }
+
+    #[test]
+    fn a_key_header_denotes_the_key_that_the_other_interfaces_take() {
+        for (value, expected) in [
+            ("order-1", "order-1"),
+            (r"DOMAIN\Müller 1", r"DOMAIN\Müller 1"),
+            (r#""order-1""#, "order-1"),
+            (r#""DOMAIN\\order-1""#, r"DOMAIN\order-1"),
+            (r#""say \"2\"""#, r#"say "2""#),
+            (r#""a, b;c""#, "a, b;c"),
+            (r#"%"M%c3%bcller, 1""#, "Müller, 1"),
+        ] {
+            assert_eq!(parse_values(&[value]).as_deref(), Some(expected));
+        }
+    }
+
+    #[test]
+    fn an_ambiguous_key_header_is_refused() {
+        let quoted =
+            [r#""k";attempt=1"#, r#""k", "k""#, r#"k, "k""#, r#""k"#, r#""a\b""#, r#""ü""#];
+        for value in quoted.into_iter().chain(["k, k", "k,k", "k;attempt=1"]) {
+            assert_eq!(parse_values(&[value]), None, "{value}");
+        }
+        assert_eq!((parse_values(&[]), parse_values(&["k", "k"])), (None, None));
     }
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use axum::extract::{Query, Request, State};
-use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -18,23 +17,11 @@ use crate::appends::{
 };
 use crate::body::read_body;
 use crate::budget::Reservation;
-use crate::envelope_query::{EnvelopeQuery, IDEMPOTENCY_KEY, refuse_key_header};
+use crate::envelope_query::{EnvelopeQuery, parse_key_header, refuse_key_header};
 use crate::error::{ApiError, ErrorCode};
 use crate::request_log::{AppendSummary, RequestRecord};
 use crate::responses::{JsonLine, mark_list_with, stream_lines};
 use crate::routes::{Gateway, Parsed};
-
-/// The quotes of a structured field (RFC 9651) are not part of the key.
-fn parse_key_header(headers: &HeaderMap) -> Result<String, ApiError> {
-    let key = match Vec::from_iter(headers.get_all(IDEMPOTENCY_KEY))[..] {
-        [value] => str::from_utf8(value.as_bytes()).ok(),
-        _ => None,
-    };
-    let key = key.ok_or_else(|| {
-        ErrorCode::InvalidRequest.with_message("expected one Idempotency-Key header, in UTF-8")
-    })?;
-    Ok(key.strip_prefix('"').and_then(|key| key.strip_suffix('"')).unwrap_or(key).into())
-}
 
 pub async fn post_entry(
     State(gateway): State<Arc<Gateway>>,
