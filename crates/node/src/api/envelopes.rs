@@ -234,7 +234,7 @@ pub async fn find_keys(
     let wait = get_wait(proto::Freshness { wait_ms: request.wait_ms, ..Default::default() });
     let (newest_head, size) = wait_for_stream_length(&call, stream, length, wait).await;
     let (Position(start), key_count) = (get_visible_start(&call), digests.len());
-    let is_exact = request.is_length_exact;
+    let (is_exact, client_time_ms) = (request.is_length_exact, request.client_time_ms);
     let turn_request_id =
         call.served.turn_requests.update_member(member_id, request.turn_request_id);
     let read = move |reader: LedgerReader<'_>| {
@@ -242,7 +242,8 @@ pub async fn find_keys(
             true => read_earlier_head(reader, stream, length, size)?,
             false => newest_head,
         };
-        let sequences = reader.find_keys(member_id, &digests, start.min(size)..size)?;
+        let sequences =
+            reader.find_keys(member_id, &digests, start.min(size)..size, client_time_ms)?;
         let matches = (0..).zip(sequences).filter_map(|(key_index, sequence)| {
             Some(proto::KeyMatch {
                 key_index,

@@ -1,5 +1,6 @@
 //! The index of recipients, idempotency keys and references.
 
+use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -10,6 +11,7 @@ use nuvale_storage::{
     install_join_snapshot,
 };
 use nuvale_types::envelope::{KEYED_STREAM_ID, KeyDigest};
+use nuvale_types::fixtures::{build_configuration, build_member};
 use nuvale_types::{Committee, Envelope, FormatVersion, MemberId, Position};
 
 use crate::archive::create_archive;
@@ -90,13 +92,14 @@ fn check_searches(ledger: &Ledger, history: &History) -> Result<(), StorageError
                 Vec::from_iter(visible.map(|it| it.0))
             );
         }
-        let (digests, expected): (Vec<_>, Vec<_>) = (entries.iter())
-            .map(|(_, entry, fields)| {
-                let digest = KeyDigest::compute(member_id, fields.idempotency_key.unwrap());
-                (digest, Some(entry.sequence).filter(|_| entry.member_id == member_id))
-            })
-            .unzip();
-        assert_eq!(ledger.get_reader().find_keys(member_id, &digests, 0..size)?, expected);
+        let digests = Vec::from_iter(
+            entries.iter().map(|it| KeyDigest::compute(member_id, it.2.idempotency_key.unwrap())),
+        );
+        let own_entries = digests.iter().zip(&entries).filter(|it| it.1.1.member_id == member_id);
+        let last_sequences: HashMap<_, _> =
+            own_entries.map(|(digest, it)| (digest, it.1.sequence)).collect();
+        let expected = Vec::from_iter(digests.iter().map(|it| last_sequences.get(it).copied()));
+        assert_eq!(ledger.get_reader().find_keys(member_id, &digests, 0..size, None)?, expected);
     }
     Ok(())
 }
@@ -244,9 +247,153 @@ fn a_key_counts_for_over_seven_days_and_then_expires() {
     node.commit(&history.commits);
     let digests = ["0/1", "3/1"].map(|key| KeyDigest::compute(MemberId(0), key));
     let find_keys =
-        || node.storage.ledger.get_reader().find_keys(MemberId(0), &digests, 0..80).unwrap();
-    wait_until("the older key expires", || find_keys()[0].is_none());
-    assert_eq!(find_keys(), [None, Some(21)]);
+        || node.storage.ledger.get_reader().find_keys(MemberId(0), &digests, 0..80, None);
+    wait_until("the node answers", || find_keys().is_ok());
+    assert_eq!(find_keys().unwrap(), [None, Some(21)]);
+}
+
+fn add_keyed_entries(history: &mut History, member_id: u32, key: &str, count: usize) {
+    let envelope = Envelope {
+        idempotency_key: Some(key.into()),
+        reference: Some("reference".into()),
+        ..Envelope::default()
+    };
+    let format = history.builder.state.epochs().get_envelope_format();
+    let stored = format.encode_entry(&envelope, b"payment").unwrap();
+    history.add_entries(build_stream(member_id, KEYED_STREAM_ID.0), &vec![stored; count]);
+}
+
+/// Of member 0.
+fn find_key(
+    node: &TestNode,
+    key: &str,
+    client_day: Option<u64>,
+) -> Result<Option<u64>, StorageError> {
+    let (digests, time_ms) =
+        ([KeyDigest::compute(MemberId(0), key)], client_day.map(|it| it * DAY_MS));
+    let reader = node.storage.ledger.get_reader();
+    Ok(reader.find_keys(MemberId(0), &digests, 0..node.get_size(), time_ms)?[0])
+}
+
+/// Member 0 appends each key on its day.
+fn build_dated_keys(keys: &[(&str, u64)]) -> History {
+    let mut history = History::with_blocks(0);
+    for (key, day) in keys {
+        history.builder.timestamp_ms = day * DAY_MS;
+        add_keyed_entries(&mut history, 0, key, 1);
+    }
+    history
+}
+
+#[test]
+fn the_first_answer_after_a_start_has_no_expired_use_of_a_key() {
+    let history = build_dated_keys(&[("rent", 100), ("fee", 100), ("rent", 112), ("other", 112)]);
+    let directory = tempfile::tempdir().unwrap();
+    let mut node = TestNode::open(directory.path(), build_options());
+    node.commit(&history.commits);
+    for removes_times in [false, true] {
+        drop(node);
+        if removes_times {
+            fs::remove_file(directory.path().join("index/times")).unwrap();
+        }
+        node = TestNode::open(directory.path(), build_options());
+        for (key, expected) in [("rent", Some(2)), ("fee", None)] {
+            wait_until("the node answers", || {
+                find_key(&node, key, None).map(|found| assert_eq!(found, expected)).is_ok()
+            });
+        }
+    }
+}
+
+#[test]
+fn a_key_expires_only_by_both_the_ledgers_and_the_clients_time() {
+    let keys = [("old", 80), ("order", 100), ("other", 110), ("other", 110)];
+    let (directory, history) = (tempfile::tempdir().unwrap(), build_dated_keys(&keys));
+    let mut node = TestNode::open(directory.path(), build_options());
+    node.commit(&history.commits);
+    wait_until("the ledger's time expires the key", || {
+        find_key(&node, "order", None).is_ok_and(|found| found.is_none())
+    });
+    for (key, client_day, expected) in
+        [("order", 100, Some(1)), ("old", 100, None), ("order", 110, None), ("other", 200, Some(3))]
+    {
+        assert_eq!(find_key(&node, key, Some(client_day)).unwrap(), expected, "{key} {client_day}");
+    }
+}
+
+/// The first 46 bits of its digest for member 1 are those of [`BLOCKED_KEY`] for member 0.
+const COLLIDING_KEY: &str = "x-9970800";
+const BLOCKED_KEY: &str = "order-324781";
+
+#[test]
+fn a_search_reads_no_entry_of_another_member() {
+    let (high_id, mut configuration) = (1 << 16, build_configuration(4, 2));
+    configuration.members.push(build_member(MemberId(high_id)));
+    let genesis = Committee::from_genesis(configuration).unwrap();
+    let builder = ChainBuilder::new(genesis.clone());
+    let mut history = History { builder, commits: Vec::new(), leaves: Vec::new() };
+    add_keyed_entries(&mut history, 1, COLLIDING_KEY, 40);
+    add_keyed_entries(&mut history, high_id, BLOCKED_KEY, 40);
+    let directory = tempfile::tempdir().unwrap();
+    let open_node =
+        || TestNode::open_with_genesis(directory.path(), genesis.clone(), build_options());
+    let mut node = open_node();
+    node.commit(&history.commits);
+    assert_eq!(find_key(&node, BLOCKED_KEY, None).unwrap(), None);
+
+    // The restart moves the postings to a run, and the entries out of memory.
+    drop(node);
+    let node = open_node();
+    let selector =
+        EntrySelector::Reference { reference: "reference".into(), party: Some(MemberId(0)) };
+    let count_entries =
+        || node.storage.ledger.get_reader().count_selected_entries(&selector, 0..80, 1);
+    wait_until("the run is loaded", || {
+        node.storage.ledger.get_reader().list_inbox_positions(MemberId(0), 0..80, 1).is_ok()
+    });
+    let segment_path = get_segment_path(directory.path(), 0);
+    overwrite_bytes(
+        &segment_path,
+        0,
+        &vec![0; fs::metadata(&segment_path).unwrap().len() as usize],
+    );
+    assert_eq!(count_entries().unwrap(), 0);
+    assert_eq!(find_key(&node, BLOCKED_KEY, None).unwrap(), None);
+}
+
+/// The ledger of `fixtures/envelopes-0.8.0.run`, whose tree has two levels.
+fn build_history_of_short_terms() -> History {
+    let mut history = build_history(25);
+    add_keyed_entries(&mut history, 0, BLOCKED_KEY, 1);
+    add_keyed_entries(&mut history, 1, COLLIDING_KEY, 40);
+    history
+}
+
+#[test]
+fn a_run_of_release_0_8_0_is_searched_without_a_rebuild() {
+    let (directory, mut history) = (tempfile::tempdir().unwrap(), build_history_of_short_terms());
+    TestNode::open(directory.path(), build_options()).commit(&history.commits);
+    let [path] = &list_run_files(directory.path())[..] else { panic!("expected one run") };
+    let stored = include_bytes!("../fixtures/envelopes-0.8.0.run");
+    assert_ne!(fs::read(path).unwrap(), stored);
+    fs::write(path, stored).unwrap();
+
+    let mut node = TestNode::open(directory.path(), build_flushing_options());
+    add_enveloped_blocks(&mut history, 25..45);
+    commit_with_runs(&mut node, &history, directory.path());
+    wait_until("the new runs are merged", || list_run_files(directory.path()).len() <= 9);
+    check_searches(&node.storage.ledger, &history).unwrap();
+    assert_eq!(fs::read(path).unwrap(), stored);
+}
+
+#[test]
+fn other_files_in_the_index_directory_are_ignored() {
+    let (directory, history) = (tempfile::tempdir().unwrap(), build_history(3));
+    TestNode::open(directory.path(), build_options()).commit(&history.commits);
+    let subdirectory = directory.path().join("index/envelopes/lost+found");
+    fs::create_dir(&subdirectory).unwrap();
+    wait_until_searchable(&TestNode::open(directory.path(), build_options()), &history);
+    assert!(subdirectory.is_dir());
 }
 
 #[test]

@@ -11,7 +11,8 @@ use nuvale_types::{Digest, StreamKey};
 
 use super::memtable::Memtable;
 use super::merge::{FINAL_POSTING_COUNT, Merge, select_merged_runs};
-use super::run::Run;
+use super::page::RunVersion;
+use super::run::{Run, parse_run_path};
 use super::run_writer::RunWriter;
 use crate::StorageError;
 use crate::error::IoContext;
@@ -22,7 +23,7 @@ use crate::ledger::{Leaf, Ledger};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// After a failure, which may be that of an unreachable archive.
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A memtable becomes a run at this many postings or positions, which bounds what a restart reads again.
 const FLUSH_COUNT: usize = 1 << 19;
 const MERGE_STEP_POSTINGS: usize = 1 << 16;
@@ -63,13 +64,12 @@ impl Maintenance {
 
     pub fn run(mut self, stop: &StopSignal) {
         type Step = fn(&mut Maintenance) -> Result<bool, StorageError>;
-        let steps: [Step; 6] = [
+        let steps: [Step; 5] = [
             Self::flush_if_due,
             Self::remove_runs,
             Self::select_resident_filters,
             Self::fill_gap,
             Self::merge_runs,
-            |it| it.ledger.update_key_window(),
         ];
         let (mut retry_times, mut delay) = (steps.map(|_| Instant::now()), Duration::ZERO);
         while stop.sleep(delay).is_ok() {
@@ -110,10 +110,12 @@ impl Maintenance {
     /// Keeps the runs of a prefix of the present log, and durably removes all others before any is written. So
     /// the directory never has runs of two histories, and the root of the last run vouches for the earlier ones.
     fn load_runs(&mut self) -> Result<(), StorageError> {
-        let paths = match file::list_directory(&self.directory) {
+        let mut paths = match file::list_directory(&self.directory) {
             Err(error) if error.is_not_found() => Vec::new(),
             paths => paths?,
         };
+        // The directory may be a mount point with `lost+found`, or have files of other programs.
+        paths.retain(|path| parse_run_path(&path.with_extension("run")).is_some());
         let mut candidates = Vec::new();
         for path in &paths {
             candidates.extend(Run::open(path)?);
@@ -281,7 +283,8 @@ impl Maintenance {
     fn merge_runs(&mut self) -> Result<bool, StorageError> {
         let runs = self.ledger.envelopes.tables.read().runs.clone();
         let is_available = |run: &Arc<Run>| {
-            run.header.posting_count < FINAL_POSTING_COUNT
+            run.version == RunVersion::FullTerms
+                && run.header.posting_count < FINAL_POSTING_COUNT
                 && self.merges.iter().all(|merge| !merge.positions.contains(&run.positions.start))
         };
         // A crash may lose the last commits, and with them the last run. That must not be a long one.

@@ -50,7 +50,8 @@ impl RunScanner {
             let Range { start, end } = self.unread_pages;
             self.unread_pages.start = end.min(start + READ_PAGE_COUNT);
             let bytes = self.run.read_pages(start..self.unread_pages.start)?;
-            let decode_page = |content| page::iter_postings(content, self.run.positions.start);
+            let decode_page =
+                |content| page::iter_postings(self.run.version, content, self.run.positions.start);
             self.postings =
                 Vec::from_iter(bytes.chunks(PAGE_BYTES).flat_map(decode_page)).into_iter();
         }
@@ -68,7 +69,7 @@ pub(super) struct Merge {
 }
 
 impl Merge {
-    /// `runs` are adjacent.
+    /// `runs` are adjacent, and have full terms.
     pub fn start(directory: &Path, runs: &[Arc<Run>]) -> Result<Self, StorageError> {
         let (first, last) = (&runs[0], &runs[runs.len() - 1]);
         let positions = first.positions.start..last.positions.end;

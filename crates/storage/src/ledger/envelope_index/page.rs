@@ -11,18 +11,23 @@ use crate::file::{PAGE_BYTES, compute_checksum};
 
 /// A page ends with its checksum.
 pub(super) const CONTENT_BYTES: usize = PAGE_BYTES - 4;
-/// Part of every checksum, so that a run of another version is derived again.
-const VERSION: u32 = 1;
 /// With 8 probes, a search for an absent key reads the tree of one run in 1,700.
 const FILTER_BITS_PER_KEY: u64 = 16;
 const FILTER_PROBE_COUNT: u32 = 8;
 const FILTER_PAGE_BITS: u64 = 8 * CONTENT_BYTES as u64;
 /// The height of a tree page (`u8`), and its item count (`u16`).
 const TREE_HEADER_BYTES: usize = 3;
-/// A child's first posting, and its page number.
-const CHILD_BYTES: usize = 24;
-/// A leaf has two LEB128 numbers per posting, which take at most as much as a child.
-const MAX_ITEM_BYTES: usize = CHILD_BYTES;
+/// A child has the group, party and position of its first posting, and its page number, in 8 bytes each. A posting
+/// of a leaf has up to three LEB128 numbers, which take less.
+const MAX_ITEM_BYTES: usize = 32;
+
+/// Part of every checksum, so that a run of an unknown version is derived again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RunVersion {
+    /// Of release 0.8.0. A term is one number: see [`Term::from_short_bits`]. Such runs are only searched.
+    ShortTerms = 1,
+    FullTerms = 2,
+}
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct RunHeader {
@@ -35,8 +40,13 @@ pub(super) struct RunHeader {
 }
 
 /// Covers the page's address too, so that a misplaced page is invalid.
-pub(super) fn compute_page_checksum(positions: &Range<u64>, page: u64, content: &[u8]) -> [u8; 4] {
-    let fields = (VERSION, positions.start, positions.end, page, compute_checksum(content));
+pub(super) fn compute_page_checksum(
+    version: RunVersion,
+    positions: &Range<u64>,
+    page: u64,
+    content: &[u8],
+) -> [u8; 4] {
+    let fields = (version as u32, positions.start, positions.end, page, compute_checksum(content));
     compute_checksum(&encode(&fields)).to_le_bytes()
 }
 
@@ -83,24 +93,32 @@ impl TreePageBuilder {
         self.content.len() + MAX_ITEM_BYTES > CONTENT_BYTES
     }
 
-    /// Stores the difference of the terms, and the position relative to the previous one of that term, or else
-    /// to `run_start`.
+    /// For the previous term, stores 0 and the difference of the positions. For another, stores the difference of
+    /// the groups plus 1, the party, and the position relative to `run_start`.
     pub fn push_posting(&mut self, posting: Posting, run_start: u64) {
-        let is_same_term = self.item_count > 0 && posting.term == self.last.term;
-        let base = if is_same_term { self.last.position } else { run_start };
-        for mut number in [posting.term.0 - self.last.term.0, posting.position - base] {
-            while number >= 0x80 {
-                self.content.push(number as u8 | 0x80);
-                number >>= 7;
-            }
-            self.content.push(number as u8);
+        let Posting { term, position } = posting;
+        if self.item_count > 0 && term == self.last.term {
+            self.push_number(0);
+            self.push_number((position - self.last.position).into());
+        } else {
+            self.push_number(u128::from(term.group - self.last.term.group) + 1);
+            self.push_number(term.party.into());
+            self.push_number((position - run_start).into());
         }
         self.count_item(posting);
     }
 
+    fn push_number(&mut self, mut number: u128) {
+        while number >= 0x80 {
+            self.content.push(number as u8 | 0x80);
+            number >>= 7;
+        }
+        self.content.push(number as u8);
+    }
+
     pub fn push_child(&mut self, first: Posting, page: u64) {
-        self.content
-            .extend([first.term.0, first.position, page].into_iter().flat_map(u64::to_le_bytes));
+        let fields = [first.term.group, first.term.party.into(), first.position, page];
+        self.content.extend(fields.into_iter().flat_map(u64::to_le_bytes));
         self.count_item(first);
     }
 
@@ -123,35 +141,66 @@ fn split_tree_page(content: &[u8]) -> (u8, usize, &[u8]) {
 }
 
 /// The child at which a search for `posting` continues, or `None` in a leaf.
-pub(super) fn find_child_page(content: &[u8], posting: Posting) -> Option<u64> {
+pub(super) fn find_child_page(
+    version: RunVersion,
+    content: &[u8],
+    posting: Posting,
+) -> Option<u64> {
     let (1.., count, items) = split_tree_page(content) else { return None };
-    let children = &items.as_chunks::<8>().0.as_chunks::<3>().0[..count];
-    let index = children.partition_point(|child| {
-        let [term, position, _] = child.map(u64::from_le_bytes);
-        Posting { term: Term(term), position } <= posting
-    });
-    Some(u64::from_le_bytes(children[index.saturating_sub(1)][2]))
+    let fields = items.as_chunks::<8>().0;
+    Some(match version {
+        RunVersion::ShortTerms => select_child(fields, count, |[bits, position, _]| {
+            Posting { term: Term::from_short_bits(bits), position } <= posting
+        }),
+        RunVersion::FullTerms => select_child(fields, count, |[group, party, position, _]| {
+            Posting { term: Term { group, party: party as u32 }, position } <= posting
+        }),
+    })
+}
+
+/// The page number of the last of `count` children that `is_reached`, or else of the first.
+fn select_child<const FIELD_COUNT: usize>(
+    fields: &[[u8; 8]],
+    count: usize,
+    is_reached: impl Fn([u64; FIELD_COUNT]) -> bool,
+) -> u64 {
+    let children = &fields.as_chunks::<FIELD_COUNT>().0[..count];
+    let index = children.partition_point(|child| is_reached(child.map(u64::from_le_bytes)));
+    u64::from_le_bytes(children[index.saturating_sub(1)][FIELD_COUNT - 1])
 }
 
 /// Yields nothing unless the page is a leaf.
-pub(super) fn iter_postings(content: &[u8], run_start: u64) -> impl Iterator<Item = Posting> {
+pub(super) fn iter_postings(
+    version: RunVersion,
+    content: &[u8],
+    run_start: u64,
+) -> impl Iterator<Item = Posting> {
     let (height, count, items) = split_tree_page(content);
     let mut bytes = items.iter();
     let mut read_number = move || {
         let mut number = 0;
         for (shift, byte) in (0..u64::BITS).step_by(7).zip(&mut bytes) {
-            number |= u64::from(byte & 0x7f) << shift;
+            number |= u128::from(byte & 0x7f) << shift;
             if *byte < 0x80 {
                 break;
             }
         }
         number
     };
-    let mut last = Posting { term: Term(0), position: run_start };
+    let mut last = Posting { term: Term::default(), position: run_start };
     (0..if height == 0 { count } else { 0 }).map(move |_| {
-        let difference = read_number();
-        let base = if difference == 0 { last.position } else { run_start };
-        last = Posting { term: Term(last.term.0 + difference), position: base + read_number() };
+        let Term { group, party } = last.term;
+        let (term, base) = match (read_number(), version) {
+            (0, _) => (last.term, last.position),
+            (difference, RunVersion::ShortTerms) => {
+                (Term::from_short_bits(group + u64::from(party) + difference as u64), run_start)
+            }
+            (number, RunVersion::FullTerms) => {
+                let group = group + (number - 1) as u64;
+                (Term { group, party: read_number() as u32 }, run_start)
+            }
+        };
+        last = Posting { term, position: base + read_number() as u64 };
         last
     })
 }

@@ -13,7 +13,7 @@ use nuvale_types::encoding::decode_prefix;
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 
-use super::page::{self, CONTENT_BYTES, RunHeader};
+use super::page::{self, CONTENT_BYTES, RunHeader, RunVersion};
 use super::posting::{Posting, Term};
 use crate::StorageError;
 use crate::error::IoContext;
@@ -34,6 +34,7 @@ pub(super) struct PageSource<'read> {
 /// It holds no descriptor, so the number of runs does not count against the node's limit.
 pub(super) struct Run {
     id: u64,
+    pub version: RunVersion,
     pub path: PathBuf,
     pub positions: Range<u64>,
     pub header: RunHeader,
@@ -53,6 +54,7 @@ pub(super) fn parse_run_path(path: &Path) -> Option<Range<u64>> {
 
 /// Returns `None` if the file is missing, short, unreadable or altered there.
 fn read_checked_pages(
+    version: RunVersion,
     path: &Path,
     positions: &Range<u64>,
     pages: Range<u64>,
@@ -70,17 +72,23 @@ fn read_checked_pages(
     }
     let is_intact = pages.zip(bytes.chunks(PAGE_BYTES)).all(|(number, page)| {
         let (content, checksum) = page.split_at(CONTENT_BYTES);
-        checksum == page::compute_page_checksum(positions, number, content)
+        checksum == page::compute_page_checksum(version, positions, number, content)
     });
     Ok(is_intact.then_some(bytes))
 }
 
 impl Run {
-    pub fn new(path: PathBuf, positions: Range<u64>, header: RunHeader) -> Self {
+    pub fn new(
+        version: RunVersion,
+        path: PathBuf,
+        positions: Range<u64>,
+        header: RunHeader,
+    ) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
         Self {
             id,
+            version,
             path,
             positions,
             header,
@@ -92,9 +100,20 @@ impl Run {
     /// Returns `None` unless `path` is a run with an intact header.
     pub fn open(path: &Path) -> Result<Option<Self>, StorageError> {
         let Some(positions) = parse_run_path(path) else { return Ok(None) };
-        let page = read_checked_pages(path, &positions, 0..1)?;
-        let header = page.and_then(|page| decode_prefix(&mut &page[..]).ok());
-        Ok(header.map(|header| Self::new(path.into(), positions, header)))
+        for version in [RunVersion::FullTerms, RunVersion::ShortTerms] {
+            if let Some(page) = read_checked_pages(version, path, &positions, 0..1)? {
+                let header = decode_prefix(&mut &page[..]).ok();
+                return Ok(header.map(|header| Self::new(version, path.into(), positions, header)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn get_stored_term(&self, term: Term) -> Term {
+        match self.version {
+            RunVersion::ShortTerms => term.truncate_bits(),
+            RunVersion::FullTerms => term,
+        }
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -107,10 +126,12 @@ impl Run {
 
     /// Bypasses the cache.
     pub fn read_pages(&self, pages: Range<u64>) -> Result<Vec<u8>, StorageError> {
-        read_checked_pages(&self.path, &self.positions, pages.clone())?.ok_or_else(|| {
-            self.is_damaged.store(true, Ordering::Relaxed);
-            StorageError::DamagedIndex { path: self.path.clone(), page: pages.start }
-        })
+        read_checked_pages(self.version, &self.path, &self.positions, pages.clone())?.ok_or_else(
+            || {
+                self.is_damaged.store(true, Ordering::Relaxed);
+                StorageError::DamagedIndex { path: self.path.clone(), page: pages.start }
+            },
+        )
     }
 
     /// Reads `pages` from the device, and leaves them out of the kernel's cache.
@@ -154,12 +175,12 @@ impl Run {
         &filter[index as usize * PAGE_BYTES..]
     }
 
-    /// Appends one value for each of `searches`, which is false only if the run lacks its terms. It reads no page.
-    pub fn test_resident_filter(&self, searches: &[RangeInclusive<Term>], results: &mut Vec<bool>) {
+    /// Appends one value for each of `terms`, which is false only if the run lacks it. It reads no page.
+    pub fn test_resident_filter(&self, terms: &[Term], results: &mut Vec<bool>) {
         let (filter, key_count) = (self.resident_filter.read(), self.header.key_count);
         let filter = filter.as_deref().filter(|_| key_count > 0);
-        results.extend(searches.iter().map(|terms| {
-            filter.zip(terms.start().find_key_hash()).is_none_or(|(filter, hash)| {
+        results.extend(terms.iter().map(|term| {
+            filter.zip(self.get_stored_term(*term).find_key_hash()).is_none_or(|(filter, hash)| {
                 let content = self.slice_filter_page(filter, hash);
                 // Without a branch, the cache misses of all keys overlap.
                 let bits = page::iter_filter_bits(hash).take(RESIDENT_PROBE_COUNT);
@@ -193,6 +214,7 @@ impl Run {
         max_count: usize,
         mut accept: impl FnMut(u64),
     ) -> Result<(), StorageError> {
+        let terms = self.get_stored_term(*terms.start())..=self.get_stored_term(*terms.end());
         if !self.may_have_term(source, *terms.start())? {
             return Ok(());
         }
@@ -206,13 +228,42 @@ impl Run {
                     count += 1;
                     accept(posting.position);
                 } else if term < *terms.end() {
-                    next_term =
-                        Some(posting.term.max(Term(term.0 + 1))).filter(|it| terms.contains(it));
+                    let successor = Term { party: term.party + 1, ..term };
+                    next_term = Some(posting.term.max(successor)).filter(|it| terms.contains(it));
                 }
                 is_match
             })?;
         }
         Ok(())
+    }
+
+    /// The highest of `positions` with `term`. `positions` are not empty.
+    pub fn find_last_position(
+        &self,
+        source: PageSource,
+        term: Term,
+        positions: &Range<u64>,
+    ) -> Result<Option<u64>, StorageError> {
+        let bound = Posting { term: self.get_stored_term(term), position: positions.end - 1 };
+        if !self.may_have_term(source, bound.term)? {
+            return Ok(None);
+        }
+        let content = self.get_page(source, self.find_leaf_page(source, bound)?)?;
+        let postings = page::iter_postings(self.version, &content, self.positions.start);
+        let last = postings.take_while(|posting| *posting <= bound).last();
+        let is_match = |it: &Posting| it.term == bound.term && positions.contains(&it.position);
+        Ok(last.filter(is_match).map(|posting| posting.position))
+    }
+
+    /// The leaf with the last posting up to `posting`, or else the first leaf.
+    fn find_leaf_page(&self, source: PageSource, posting: Posting) -> Result<u64, StorageError> {
+        let mut number = self.header.page_count - 1;
+        while let Some(child) =
+            page::find_child_page(self.version, &self.get_page(source, number)?, posting)
+        {
+            number = child;
+        }
+        Ok(number)
     }
 
     /// Calls `accept` with each posting from `first` on, until it returns false.
@@ -222,13 +273,9 @@ impl Run {
         first: Posting,
         mut accept: impl FnMut(Posting) -> bool,
     ) -> Result<(), StorageError> {
-        let mut leaf = self.header.page_count - 1;
-        while let Some(child) = page::find_child_page(&self.get_page(source, leaf)?, first) {
-            leaf = child;
-        }
-        for number in leaf..self.header.page_count {
+        for number in self.find_leaf_page(source, first)?..self.header.page_count {
             let content = self.get_page(source, number)?;
-            let postings = page::iter_postings(&content, self.positions.start);
+            let postings = page::iter_postings(self.version, &content, self.positions.start);
             if !postings.skip_while(|posting| *posting < first).all(&mut accept) {
                 break;
             }

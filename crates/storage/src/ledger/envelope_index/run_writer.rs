@@ -8,13 +8,14 @@ use std::path::{Path, PathBuf};
 use nuvale_types::Digest;
 use nuvale_types::encoding::encode;
 
-use super::page::{self, CONTENT_BYTES, RunHeader, TreePageBuilder};
+use super::page::{self, CONTENT_BYTES, RunHeader, RunVersion, TreePageBuilder};
 use super::posting::Posting;
 use super::run::{Run, get_run_path};
 use crate::StorageError;
 use crate::error::IoContext;
 use crate::file::{self, PAGE_BYTES};
 
+const VERSION: RunVersion = RunVersion::FullTerms;
 const WRITE_PAGE_COUNT: usize = 64;
 /// A longer sync would delay the log appends that queue behind it in the device.
 const SYNC_PAGE_COUNT: u64 = 512;
@@ -52,7 +53,12 @@ impl PageSequence {
     ) -> std::io::Result<()> {
         content.resize(CONTENT_BYTES, 0);
         self.unwritten.extend(&content);
-        self.unwritten.extend(page::compute_page_checksum(positions, self.next_page, &content));
+        self.unwritten.extend(page::compute_page_checksum(
+            VERSION,
+            positions,
+            self.next_page,
+            &content,
+        ));
         self.next_page += 1;
         if self.unwritten.len() == WRITE_PAGE_COUNT * PAGE_BYTES {
             self.write_pages(file)?;
@@ -160,7 +166,7 @@ impl RunWriter {
         let path = self.temporary_path.with_extension("run");
         fs::rename(&self.temporary_path, &path).context("rename", &self.temporary_path)?;
         file::sync_parent(&path)?;
-        Ok(Run::new(path, self.positions.clone(), self.header.clone()))
+        Ok(Run::new(VERSION, path, self.positions.clone(), self.header.clone()))
     }
 }
 

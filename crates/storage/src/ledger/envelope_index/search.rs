@@ -1,23 +1,17 @@
-//! Finds entries by their envelopes. Hashes only select candidates, so all honest nodes give equal answers.
+//! Finds entries by their recipients and references. Hashes only select candidates, so all honest nodes give equal answers.
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use nuvale_types::envelope::{EnvelopeFields, KEYED_STREAM_ID, KeyDigest};
+use nuvale_types::envelope::EnvelopeFields;
 use nuvale_types::{Entry, MemberId, Position};
 
 use super::posting::Term;
 use crate::StorageError;
-use crate::ledger::{Ledger, LedgerReader, check_positions};
+use crate::ledger::{LedgerReader, check_positions};
 
-const DAY_MS: u64 = 24 * 3600 * 1000;
-/// A key counts for this many days after the UTC day of its entry's block time: one more than is promised.
-const KEY_RETENTION_DAYS: u64 = 8;
 /// A count holds this many positions at a time.
 const COUNT_STEP: usize = 1 << 16;
-/// Bounds the work for a key that a member has appended again and again, bypassing the SDK.
-const MAX_KEY_CANDIDATES: usize = 16;
 /// A page ends after this long, because each entry may cost reads of the disk or the archive.
 const MAX_PAGE_DURATION: Duration = Duration::from_millis(100);
 
@@ -56,23 +50,6 @@ impl EntrySelector {
     }
 }
 
-impl Ledger {
-    /// Moves the start of the positions whose keys count. It depends only on the day of the last header, so
-    /// nodes agree on it. Until this succeeds, an earlier start applies, which is safe.
-    pub(super) fn update_key_window(&self) -> Result<bool, StorageError> {
-        let day = self.get_certificate().map_or(0, |it| it.header.timestamp_ms / DAY_MS);
-        if day != self.key_window.day.load(Ordering::Relaxed) {
-            let since_ms = day.saturating_sub(KEY_RETENTION_DAYS) * DAY_MS;
-            let size = self.get_dated_size()?;
-            let ranges = self.get_reader().find_positions(since_ms..u64::MAX, size)?;
-            let start = ranges.first().map_or(size, |range| range.start);
-            self.key_window.start.store(start, Ordering::Relaxed);
-            self.key_window.day.store(day, Ordering::Relaxed);
-        }
-        Ok(false)
-    }
-}
-
 impl LedgerReader<'_> {
     fn find_candidates(
         self,
@@ -82,14 +59,12 @@ impl LedgerReader<'_> {
     ) -> Result<Vec<u64>, StorageError> {
         let index = &self.ledger.envelopes;
         let Some(Position(start)) = index.get_format().find_start() else { return Ok(Vec::new()) };
-        let (positions, mut found) = (positions.start.max(start)..positions.end, Vec::new());
-        let accept = |positions: &[u64]| found.extend(positions);
-        index.visit_positions(&[terms], positions, max_count, self.may_read_disk, accept)?;
-        Ok(found)
+        let positions = positions.start.max(start)..positions.end;
+        index.list_first_positions(terms, positions, max_count, self.may_read_disk)
     }
 
     /// Calls `accept` with each entry at `positions`, which ascend, and its envelope, until it returns false.
-    fn visit_candidates(
+    pub(super) fn visit_candidates(
         self,
         positions: &[u64],
         mut accept: impl FnMut(Position, &Entry, EnvelopeFields) -> bool,
@@ -170,43 +145,5 @@ impl LedgerReader<'_> {
             positions.start = last + 1;
         }
         Ok(count)
-    }
-
-    /// For each of `digests`, the sequence number of the first entry with that key among `positions`, on the
-    /// keyed stream of `member_id`. Keys from before the retention period do not count.
-    pub fn find_keys(
-        self,
-        member_id: MemberId,
-        digests: &[KeyDigest],
-        positions: Range<u64>,
-    ) -> Result<Vec<Option<u64>>, StorageError> {
-        check_positions(positions.clone(), self.ledger.index.read().size())?;
-        let start = positions.start.max(self.ledger.key_window.start.load(Ordering::Relaxed));
-        let index = &self.ledger.envelopes;
-        let start = index.get_format().find_start().map_or(u64::MAX, |first| start.max(first.0));
-        let terms = Vec::from_iter(digests.iter().map(Term::from_key).map(|term| term..=term));
-        let (mut candidates, mut truncated_keys) = (Vec::new(), Vec::new());
-        let accept = |found: &[u64]| {
-            truncated_keys.push(found.len() == MAX_KEY_CANDIDATES);
-            candidates.extend(found);
-        };
-        let positions = start..positions.end;
-        index.visit_positions(&terms, positions, MAX_KEY_CANDIDATES, self.may_read_disk, accept)?;
-        candidates.sort_unstable();
-        candidates.dedup();
-        let mut sequences = std::collections::BTreeMap::new();
-        self.visit_candidates(&candidates, |_, entry, fields| {
-            if (entry.member_id, entry.stream_id) == (member_id, KEYED_STREAM_ID)
-                && let Some(key) = fields.idempotency_key
-            {
-                sequences.entry(KeyDigest::compute(member_id, key)).or_insert(entry.sequence);
-            }
-            true
-        })?;
-        let get_sequence = |(digest, is_truncated)| match sequences.get(digest) {
-            None if is_truncated => Err(StorageError::IncompleteEnvelopeIndex),
-            sequence => Ok(sequence.copied()),
-        };
-        digests.iter().zip(truncated_keys).map(get_sequence).collect()
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use nuvale_execution::ExecutedBlock;
 use nuvale_types::EnvelopeFormat;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use super::memtable::Memtable;
 use super::posting::Term;
@@ -16,7 +16,7 @@ use crate::ledger::pacer::{BACKGROUND_READ_BYTES, Interruption};
 
 /// 16 MiB. Further pages come from the kernel's cache or the disk.
 const CACHED_PAGE_COUNT: usize = 4_096;
-/// An active memtable of this many postings (64 MiB) is dropped, and later derived from the log.
+/// An active memtable of this many postings (64 MiB, and a hash table) is dropped, and later derived from the log.
 const MAX_POSTING_COUNT: usize = 1 << 21;
 const SCRUBBED_PAGE_COUNT: u64 = (BACKGROUND_READ_BYTES / PAGE_BYTES) as u64;
 
@@ -40,10 +40,14 @@ pub(super) struct Tables {
 }
 
 impl Tables {
+    /// The newest is first. Both follow all runs.
+    fn iter_memtables(&self) -> impl Iterator<Item = &Memtable> {
+        [&self.active].into_iter().chain(self.frozen.as_deref())
+    }
+
     pub fn update_gaps(&mut self) {
-        let memtables = self.frozen.as_deref().into_iter().chain([&self.active]);
         let mut ranges = Vec::from_iter(self.runs.iter().map(|run| run.positions.clone()));
-        ranges.extend(memtables.map(|memtable| memtable.positions.clone()));
+        ranges.extend(self.iter_memtables().map(|memtable| memtable.positions.clone()));
         ranges.push(0..0);
         ranges.sort_unstable_by_key(|range| (range.start, range.end));
         let gaps = ranges.array_windows().map(|[left, right]| left.end..right.start);
@@ -117,20 +121,11 @@ impl EnvelopeIndex {
         drop(tables);
     }
 
-    /// For each of `searches`, whose terms are of one group, calls `accept` with the first `max_count` of `positions`
-    /// that have such a term. Fails unless the index covers all of `positions`, which are committed.
-    pub(super) fn visit_positions(
+    /// Fails unless the index covers all of `positions`, which are committed.
+    fn lock_covering_tables(
         &self,
-        searches: &[RangeInclusive<Term>],
-        positions: Range<u64>,
-        max_count: usize,
-        may_read_disk: &(dyn Fn() -> bool + Sync),
-        mut accept: impl FnMut(&[u64]),
-    ) -> Result<(), StorageError> {
-        if positions.is_empty() {
-            searches.iter().for_each(|_| accept(&[]));
-            return Ok(());
-        }
+        positions: &Range<u64>,
+    ) -> Result<RwLockReadGuard<'_, Tables>, StorageError> {
         let mut tables = self.tables.read();
         if tables.active.positions.end < positions.end {
             drop(tables);
@@ -142,45 +137,78 @@ impl EnvelopeIndex {
         if tables.active.positions.end < positions.end || tables.gaps.iter().any(overlaps) {
             return Err(StorageError::IncompleteEnvelopeIndex);
         }
-        let search_memtables = |terms: &RangeInclusive<Term>| {
-            let memtables = tables.frozen.as_deref().into_iter().chain([&tables.active]);
-            Vec::from_iter(
-                memtables.flat_map(|it| it.iter_positions(terms.clone(), positions.clone())),
-            )
-        };
-        let (recent, runs) =
-            (Vec::from_iter(searches.iter().map(search_memtables)), tables.runs.clone());
+        Ok(tables)
+    }
+
+    /// The first `max_count` of `positions` that have one of `terms`, which are of one group.
+    pub(super) fn list_first_positions(
+        &self,
+        terms: RangeInclusive<Term>,
+        positions: Range<u64>,
+        max_count: usize,
+        may_read_disk: &(dyn Fn() -> bool + Sync),
+    ) -> Result<Vec<u64>, StorageError> {
+        if positions.is_empty() {
+            return Ok(Vec::new());
+        }
+        let tables = self.lock_covering_tables(&positions)?;
+        let recent = Vec::from_iter(
+            (tables.iter_memtables())
+                .flat_map(|it| it.iter_positions(terms.clone(), positions.clone())),
+        );
+        let runs = tables.runs.clone();
         drop(tables);
 
         let (mut found, source) = (Vec::new(), PageSource { cache: &self.cache, may_read_disk });
-        let first_index = runs.partition_point(|run| run.positions.end <= positions.start);
-        let runs =
-            &runs[first_index..runs.partition_point(|run| run.positions.start < positions.end)];
-        // By run, and then by search.
-        let mut may_have_terms = Vec::with_capacity(runs.len() * searches.len());
-        runs.iter().for_each(|run| run.test_resident_filter(searches, &mut may_have_terms));
-        for (search_index, (terms, recent)) in searches.iter().zip(recent).enumerate() {
-            let mut scanned_end = positions.end;
-            let may_have_term = may_have_terms.iter().skip(search_index).step_by(searches.len());
-            for (run, _) in runs.iter().zip(may_have_term).filter(|(_, may_have)| **may_have) {
-                run.visit_positions(source, terms, &positions, max_count, |position| {
-                    found.push(position);
-                    if found.len() > 2 * max_count {
-                        keep_lowest(&mut found, max_count);
-                    }
-                })?;
-                keep_lowest(&mut found, max_count);
-                if found.len() == max_count {
-                    scanned_end = run.positions.end;
-                    break;
+        for run in select_runs(&runs, &positions) {
+            run.visit_positions(source, &terms, &positions, max_count, |position| {
+                found.push(position);
+                if found.len() > 2 * max_count {
+                    keep_lowest(&mut found, max_count);
+                }
+            })?;
+            keep_lowest(&mut found, max_count);
+            if found.len() == max_count {
+                return Ok(found);
+            }
+        }
+        found.extend(recent);
+        keep_lowest(&mut found, max_count);
+        Ok(found)
+    }
+
+    /// For each of `terms`, the last of `positions` that has it.
+    pub(super) fn find_last_positions(
+        &self,
+        terms: &[Term],
+        positions: Range<u64>,
+        may_read_disk: &(dyn Fn() -> bool + Sync),
+    ) -> Result<Vec<Option<u64>>, StorageError> {
+        if positions.is_empty() {
+            return Ok(vec![None; terms.len()]);
+        }
+        let tables = self.lock_covering_tables(&positions)?;
+        let search_memtables = |&term: &Term| {
+            (tables.iter_memtables())
+                .find_map(|it| it.iter_positions(term..=term, positions.clone()).next())
+        };
+        let (mut found, runs) =
+            (Vec::from_iter(terms.iter().map(search_memtables)), tables.runs.clone());
+        drop(tables);
+
+        let source = PageSource { cache: &self.cache, may_read_disk };
+        let mut may_have_terms = Vec::with_capacity(terms.len());
+        for run in select_runs(&runs, &positions).iter().rev() {
+            run.test_resident_filter(terms, &mut may_have_terms);
+            for ((term, last), may_have_term) in
+                terms.iter().zip(&mut found).zip(may_have_terms.drain(..))
+            {
+                if may_have_term && last.is_none() {
+                    *last = run.find_last_position(source, *term, &positions)?;
                 }
             }
-            found.extend(recent.into_iter().filter(|position| *position < scanned_end));
-            keep_lowest(&mut found, max_count);
-            accept(&found);
-            found.clear();
         }
-        Ok(())
+        Ok(found)
     }
 
     /// The length of the runs' files.
@@ -212,6 +240,12 @@ impl EnvelopeIndex {
         }
         Ok(())
     }
+}
+
+/// Those of `runs` that overlap `positions`.
+fn select_runs<'runs>(runs: &'runs [Arc<Run>], positions: &Range<u64>) -> &'runs [Arc<Run>] {
+    let first_index = runs.partition_point(|run| run.positions.end <= positions.start);
+    &runs[first_index..runs.partition_point(|run| run.positions.start < positions.end)]
 }
 
 fn keep_lowest(positions: &mut Vec<u64>, max_count: usize) {

@@ -12,7 +12,7 @@ use super::run::{PageCache, PageSource, Run};
 use super::run_writer::RunWriter;
 
 fn build_key_term(index: u64) -> Term {
-    Term::from_key(&KeyDigest::compute(MemberId(0), &index.to_string()))
+    Term::from_key(MemberId(0), &KeyDigest::compute(MemberId(0), &index.to_string()))
 }
 
 /// Each position has a key, one of 7 recipients, and a reference that it shares with 9 others.
@@ -51,7 +51,7 @@ fn a_merged_run_of_three_levels_answers_like_a_sorted_list() {
         let Posting { term, position } = postings[random.random_range(0..postings.len())];
         let terms = match random.random() {
             true => term..=term,
-            false => Term(term.get_group() << 16).get_group_range(),
+            false => term.get_group_range(),
         };
         let start = position.saturating_sub(random.random_range(0..20_000));
         let positions = start..start + random.random_range(0..30_000);
@@ -59,7 +59,12 @@ fn a_merged_run_of_three_levels_answers_like_a_sorted_list() {
         run.visit_positions(source, &terms, &positions, usize::MAX, |it| found.push(it)).unwrap();
         let first_index = postings.partition_point(|it| it.term < *terms.start());
         let expected = postings[first_index..].iter().take_while(|it| terms.contains(&it.term));
-        assert!(expected.map(|it| it.position).filter(|it| positions.contains(it)).eq(found));
+        assert!(
+            expected.map(|it| it.position).filter(|it| positions.contains(it)).eq(found.clone())
+        );
+        if terms.start() == terms.end() && !positions.is_empty() {
+            assert_eq!(run.find_last_position(source, term, &positions).unwrap(), found.pop());
+        }
     }
 }
 
