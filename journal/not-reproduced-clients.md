@@ -6,6 +6,13 @@ It passed 13 of 13 runs after the test that precedes it, at a load average of 15
 crashes and the append. The cause is unknown, and the test is unchanged. One lead: the append's single timeout has to cover four commands that
 time out, a restart of two nodes, and the view timeouts that grew meanwhile. With 20 s for it and a pause of 12 s, the append failed.
 
+It passed 52 more runs at a load average of 200 to 300, so the cause is still not shown. Reading found two races, and the test now has neither:
+
+| Race | Change |
+|---|---|
+| The leader changes between `status` and the stop of its two successors. If the new leader is one of those, nothing is proposed | The view is pinned until the entry is proposed. The append that pins it also follows the previous test's load |
+| A command's timeout of 2 s precedes the first answer, so its error lacks the reason | The command is repeated until it states the reason. Each attempt must exit 3 without output |
+
 ## Lists that drop entries or end early
 
 Three streams grew to 3,000 entries each on seven nodes. Meanwhile one node was killed and another paused, 17 times. After each of 10 rounds of

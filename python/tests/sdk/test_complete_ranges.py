@@ -58,13 +58,33 @@ def test_adjacent_ranges_that_end_now_have_each_entry_once(cluster: LocalCluster
     assert positions == [leaf.position for leaf in client.read(since=times[0], until=times[-1])]
 
 
+def pin_leader(cluster: LocalCluster) -> int:
+    """Keeps the view until the nodes' faults are replaced, and returns its leader."""
+    for node_id in cluster.node_ids:
+        cluster.set_fault(node_id, "withhold-timeouts")
+    # The votes for this entry follow the timeouts that are still in flight.
+    cluster.create_client().open_stream(6).append(b"before the range")
+    return cluster.run_status()["leader_id"]
+
+
+def expect_open_range(cluster: LocalCluster, *arguments: object, **options: Any) -> None:
+    """Repeats a command whose timeout has preceded the first answer. No attempt may succeed."""
+
+    def is_refused() -> bool:
+        result = run_client(cluster, *arguments, **options)
+        assert (result.returncode, result.stdout) == (3, ""), result
+        return "the time range is still open" in result.stderr
+
+    wait_until(is_refused, f"{arguments} says that the range is open")
+
+
 @pytest.mark.parametrize("is_quorum_reachable", [False, True])
 def test_a_range_with_an_uncommitted_entry_is_refused(
     cluster: LocalCluster, is_quorum_reachable: bool
 ) -> None:
     cluster.wait_until_ready(cluster.node_ids)
+    leader_id = pin_leader(cluster)
     writer, since = cluster.create_client().open_stream(7), get_time()
-    leader_id = cluster.run_status()["leader_id"]
     # A leader counts its own vote, so two nodes that only withhold theirs would not stop commits.
     offsets = range(4) if is_quorum_reachable else (1, 2)
     faulty_ids = [(leader_id + offset) % 4 for offset in offsets]
@@ -80,21 +100,17 @@ def test_a_range_with_an_uncommitted_entry_is_refused(
             "the entry is proposed",
         )
         bounds = f"--since={since}", f"--until={get_time()}"
-        results = [
-            run_client(cluster, command, *bounds, key="members/0.key", timeout_s=2)
-            for command in ("export", "read", "list")
-        ]
-        pinned = run_client(cluster, "export", *bounds, "--node", leader_id, timeout_s=2)
+        for node_id in set(cluster.node_ids) - set(faulty_ids):
+            cluster.set_fault(node_id, "none")
+        for command in ("export", "read", "list"):
+            expect_open_range(cluster, command, *bounds, key="members/0.key", timeout_s=2)
+        expect_open_range(cluster, "export", *bounds, "--node", leader_id, timeout_s=2)
         # Two nodes suffice to sign a close record, but not to commit that.
-        cutoff = run_client(cluster, "cutoff", bounds[1].removeprefix("--until="), timeout_s=3)
-        results += [pinned, cutoff]
+        expect_open_range(cluster, "cutoff", bounds[1].removeprefix("--until="), timeout_s=3)
         for node_id in faulty_ids:
             cluster.stop_process(node_id)
         cluster.start_nodes(faulty_ids)
         position = append.result().position
-    assert all((result.returncode, result.stdout) == (3, "") for result in results)
-    for result in results:
-        assert "the time range is still open" in result.stderr, result.args
     rows = read_lines(cluster, "export", *bounds)
     rows += read_lines(cluster, "export", bounds[1].replace("until", "since"))
     assert [row["position"] for row in rows] == [position]
