@@ -22,8 +22,9 @@ pub const FRAMED_READ_PROTOCOL: &[u8] = b"nuvale-read/1";
 pub const GRPC_PROTOCOL: &[u8] = b"h2";
 /// The most requests without a response on one connection for framed reads.
 pub const MAX_PIPELINED_READS: usize = 1024;
-/// The longest request on such a connection: a lookup of 500 idempotency keys.
-pub const MAX_FRAMED_QUERY_BYTES: usize = 8 << 10;
+/// The longest request on such a connection. It is part of [`FRAMED_READ_PROTOCOL`], because a node
+/// closes the connection at a longer one.
+pub const MAX_FRAMED_QUERY_BYTES: usize = 1024;
 
 /// Of `AppendRequest::submissions`.
 pub const SUBMISSIONS_FIELD_TAG: u32 = 2;

@@ -1,6 +1,7 @@
 //! Follows `docs/operate/upgrade.md`, on clusters that earlier releases wrote.
 
 mod counter_files;
+mod format_2_release;
 mod previous_release;
 mod stored_data;
 

@@ -34,7 +34,6 @@ const THREAD_COUNT: usize = 2;
 const TURN_INTERVAL: Duration = Duration::from_millis(1);
 /// A connection lets the others of its thread run after this many requests.
 const REQUESTS_PER_TURN: usize = 64;
-const MAX_SHORT_QUERY_BYTES: usize = 1 << 10;
 /// A longer write buffer is released once it is empty.
 const MAX_IDLE_BUFFER_BYTES: usize = 16 << 10;
 
@@ -172,9 +171,6 @@ impl Session {
         record_request(self.index);
         let (served, caller) = (self.served.clone(), self.caller.clone());
         let (result, cancellation) = abortable(async move {
-            // A call's own charge covers a short request.
-            let long_bytes = Some(query.encoded_len()).filter(|it| *it > MAX_SHORT_QUERY_BYTES);
-            let _charge = long_bytes.map(|it| caller.requests.try_charge(2 * it)).transpose()?;
             if !delay.is_zero() {
                 let _charge = caller.sessions.try_charge(CALL_COST_BYTES)?;
                 tokio::time::sleep(delay).await;
