@@ -1,6 +1,7 @@
 //! Receives the pages of a busy inbox without a request for each, from `max_faulty + 1` nodes.
 //!
-//! It ends at any failure, dispute or delay. Its reader then continues with requests, which find the faulty node.
+//! It ends at any failure, dispute or delay, and when the inbox is idle. Its reader then continues with requests, which
+//! find a faulty node, and nodes that are cut off.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -30,6 +31,8 @@ use crate::{Client, Error, NodeError, TrustedCheckpoint};
 
 /// Entries wait in the meantime, and requests would deliver them.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A varint of at most 10 bytes per position, and the other fields.
+const MAX_WITNESS_RESPONSE_BYTES: usize = 10 * MAX_READ_LEAVES as usize + 1024;
 
 /// The receipts from the end of the previous page up to a position.
 type CompletePage = (Vec<Receipt>, u64);
@@ -76,6 +79,8 @@ enum End {
     Dispute(Dispute),
     #[error("the voting nodes may have changed")]
     NewEpoch,
+    #[error("a witness has ignored requests_positions")]
+    Unsupported,
 }
 
 fn build_page_request(start: u64) -> PageRequest {
@@ -90,7 +95,9 @@ async fn open_connection(
 ) -> Result<Frames, End> {
     let node = committee.find_node(node_id).ok_or(End::NewEpoch)?;
     let connection = connect_for_subscription(node, &client.0.key).await?;
-    let mut frames = Framed::new(connection, MessageCodec::new(MAX_MESSAGE_BYTES));
+    let max_response_bytes =
+        if request.requests_positions { MAX_WITNESS_RESPONSE_BYTES } else { MAX_MESSAGE_BYTES };
+    let mut frames = Framed::new(connection, MessageCodec::new(max_response_bytes));
     let query = Some(FramedQuery::SelectEntries(request));
     frames.send(FramedReadRequest { request_id: 0, query }).await.map_err(convert_io_error)?;
     // The first response is empty.
@@ -131,19 +138,17 @@ async fn forward_pages(
             proto::SelectEntriesRequest { repeats, requests_positions, ..request.clone() };
         open_connection(client, &committee, *node_id, request)
     };
-    // A node also answers if no entry arrives.
-    let max_silence = 2 * client.get_long_poll_wait();
     let connections = try_join_all(node_ids.iter().map(connect));
     let connections = tokio::time::timeout(CONNECT_TIMEOUT, connections).await;
     let mut receiver = Receiver {
         connections: connections.or(Err(NodeError::Timeout))??,
-        response_times: vec![ActiveTime::ZERO; node_ids.len()],
+        last_page_time: ActiveTime::ZERO,
         pages: PushedPages::new(start, node_ids.len() - 1),
         clock_start: Instant::now(),
         node_ids,
         origin: origin_node,
         known,
-        max_silence,
+        idle_timeout: 2 * client.get_long_poll_wait(),
     };
     loop {
         let page = receiver.receive_complete_page(query).await?;
@@ -159,17 +164,18 @@ async fn forward_pages(
 }
 
 struct Receiver {
-    /// These three start with the origin.
+    /// These two start with the origin.
     node_ids: Vec<NodeId>,
     connections: Vec<Frames>,
-    response_times: Vec<ActiveTime>,
+    last_page_time: ActiveTime,
     pages: PushedPages,
     /// Where [`ActiveTime`] is zero.
     clock_start: Instant,
     origin: Node,
     /// The origin's next page must extend it.
     known: TrustedCheckpoint,
-    max_silence: Duration,
+    /// Only a page with an entry restarts it, because nodes that are cut off send empty ones forever.
+    idle_timeout: Duration,
 }
 
 impl Receiver {
@@ -180,6 +186,7 @@ impl Receiver {
             }
             let page = self.pages.take_complete_page().map_err(End::Dispute)?;
             if !page.0.is_empty() {
+                self.last_page_time = self.clock_start.elapsed();
                 return Ok(page);
             }
             if Instant::now() >= self.get_deadline() {
@@ -193,12 +200,10 @@ impl Receiver {
     }
 
     fn get_deadline(&self) -> Instant {
-        let last_response_time = self.response_times.iter().min().expect("there is an origin");
         let confirmation_deadline =
             self.pages.find_oldest_time().map(|it| it + CONFIRMATION_TIMEOUT);
-        let silence_deadline = *last_response_time + self.max_silence;
-        self.clock_start
-            + confirmation_deadline.map_or(silence_deadline, |it| it.min(silence_deadline))
+        let idle_deadline = self.last_page_time + self.idle_timeout;
+        self.clock_start + confirmation_deadline.map_or(idle_deadline, |it| it.min(idle_deadline))
     }
 
     /// At most one of each node, and none at the deadline.
@@ -226,10 +231,13 @@ impl Receiver {
         query: &SelectionQuery,
         node_index: usize,
         response: proto::SelectEntriesResponse,
-    ) -> Result<(), NodeError> {
+    ) -> Result<(), End> {
         let now = self.clock_start.elapsed();
-        self.response_times[node_index] = now;
         if node_index > 0 {
+            // An ordinary page has no `positions`, whatever entries it has.
+            if response.prefix.is_some() {
+                return Err(End::Unsupported);
+            }
             self.pages.push_positions(node_index, &response.positions, response.end_position, now);
             return Ok(());
         }

@@ -69,6 +69,7 @@ fn answer_repetition(service: &MockService, request: &mut SelectEntriesRequest) 
     request.from_position = response.end_position;
     if request.requests_positions {
         response.positions = response.runs.drain(..).map(|run| run.first_position).collect();
+        response.prefix = None;
     }
     Some(Answer::SelectEntries(response))
 }
