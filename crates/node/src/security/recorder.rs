@@ -1,14 +1,15 @@
 //! Collects security events in bounded memory, and merges repeated ones.
 //!
 //! Each key has its own quota of subjects, and all who have proved no listed key share one. A flood therefore
-//! displaces no other party's record, and the log grows at a bounded rate.
+//! displaces no other party's record, and the log grows at a bounded rate. No use of a key loses its address:
+//! a key that has too many addresses gets no connection from a further one.
 
 use std::borrow::Cow;
 use std::net::IpAddr;
 use std::ops::Range;
 use std::time::{Duration, Instant, SystemTime};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use nuvale_types::{MemberId, PublicKey};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -17,6 +18,9 @@ use prometheus_client::registry::Registry;
 use serde::Serialize;
 
 const MAX_SUBJECTS_PER_KEY: usize = 32;
+/// Counts the addresses that have had a record within [`MAX_RECORD_INTERVAL`].
+const MAX_ADDRESSES_PER_KEY: usize = 256;
+const ADDRESS_REFUSAL: &str = "the key has connected from too many addresses";
 const MAX_UNPROVED_SUBJECTS: usize = 16;
 const MAX_REASON_CHARACTERS: usize = 200;
 /// A subject is written at once. The interval between its further records doubles up to the maximum.
@@ -67,6 +71,7 @@ impl Event {
     fn remove_details(self) -> Self {
         match self {
             Self::Read { method, .. } => Self::Read { method, member_id: None },
+            Self::Refused { reason } if reason == ADDRESS_REFUSAL => Self::Refused { reason },
             Self::Refused { .. } => Self::Refused { reason: "several".into() },
             Self::OperatorAction { action, .. } => Self::from_action(action, "several"),
             event => event,
@@ -152,6 +157,26 @@ impl SecurityRecorder {
         }
     }
 
+    /// Records a connection, or its refusal if the key has too many other addresses.
+    #[must_use = "a connection that is not admitted must be closed"]
+    pub fn admit_connection(&self, source: &Source, port: &'static str) -> bool {
+        let is_full = |subjects: &HashMap<Subject, Activity>| {
+            subjects.len() >= MAX_ADDRESSES_PER_KEY && {
+                let addresses = HashSet::from_iter(subjects.keys().filter_map(|it| it.address));
+                addresses.len() >= MAX_ADDRESSES_PER_KEY
+                    && source.address.is_some_and(|it| !addresses.contains(&it.to_canonical()))
+            }
+        };
+        let is_refused =
+            self.subjects.lock().get(&Some(*source.key.as_bytes())).is_some_and(is_full);
+        let event = match is_refused {
+            true => Event::from_refusal(ADDRESS_REFUSAL),
+            false => Event::Connected { port },
+        };
+        self.record_event(source, event);
+        !is_refused
+    }
+
     pub fn record_event(&self, source: &Source, event: Event) {
         self.record_read(source, event, None);
     }
@@ -171,12 +196,19 @@ impl SecurityRecorder {
             Subject { key, address: source.address.map(|it| it.to_canonical()), event };
         let (now, mut all_subjects) = (SystemTime::now(), self.subjects.lock());
         let subjects = all_subjects.entry(proved_key).or_default();
+        let mut interval = Duration::ZERO;
         if subjects.len() >= max_count && !subjects.contains_key(&subject) {
-            subject =
-                Subject { key: proved_key, address: None, event: subject.event.remove_details() };
+            // A refusal is no use of the key, and `admit_connection` does not limit its addresses.
+            let is_use =
+                !matches!(subject.event, Event::Refused { .. } | Event::HandshakeRefused { .. });
+            let address = subject.address.filter(|_| is_use);
+            subject = Subject { key: proved_key, address, event: subject.event.remove_details() };
+            interval = if is_use { MAX_RECORD_INTERVAL } else { interval };
         }
         let empty = Summary { first_time: now, last_time: now, count: 0, range: None };
-        let summary = subjects.entry(subject).or_default().summary.get_or_insert(empty);
+        let activity =
+            subjects.entry(subject).or_insert(Activity { interval, ..Default::default() });
+        let summary = activity.summary.get_or_insert(empty);
         (summary.last_time, summary.count) = (now, summary.count + 1);
         summary.range = summary.range.into_iter().chain(range).reduce(ReadRange::merge);
     }
@@ -248,5 +280,37 @@ mod tests {
         assert!(reads.clone().all(|(subject, _)| subject.address == reader.address));
         let range = reads.filter_map(|(_, summary)| summary.range).reduce(ReadRange::merge);
         assert_eq!(range, Some(ReadRange::new(0..600, 600)));
+    }
+
+    #[test]
+    fn every_admitted_address_of_a_busy_key_is_logged_at_a_bounded_rate() {
+        let (recorder, start) = (SecurityRecorder::new(&mut Registry::default()), Instant::now());
+        let mut record_count = 0;
+        for second in 0..600 {
+            let sources = (second * 50..(second + 1) * 50).map(|address| build_source(0, address));
+            let admitted =
+                Vec::from_iter(sources.filter(|it| recorder.admit_connection(it, "client")));
+            for (source, member_id) in
+                admitted.iter().flat_map(|it| (0..40).map(move |id| (it, id)))
+            {
+                let event =
+                    Event::Read { method: "Statement", member_id: Some(MemberId(member_id)) };
+                recorder.record_event(source, event);
+            }
+            let records = recorder.take_records(start + Duration::from_secs(second.into()), false);
+            for source in &admitted {
+                let events = records.iter().filter(|it| it.0.address == source.address);
+                assert!(events.clone().any(|it| matches!(it.0.event, Event::Connected { .. })));
+                assert!(events.clone().any(|it| matches!(it.0.event, Event::Read { .. })));
+            }
+            if second == 10 {
+                assert!(admitted.is_empty());
+                assert!(recorder.admit_connection(&build_source(0, 255), "client"));
+                assert!(recorder.admit_connection(&build_source(1, 999), "client"));
+            }
+            assert!(second != 62 || admitted.len() == 50, "idle addresses still count");
+            record_count += records.len();
+        }
+        assert!(record_count < 10 * 3 * MAX_ADDRESSES_PER_KEY, "{record_count} records");
     }
 }
