@@ -33,6 +33,7 @@ use super::connection::{Caller, ClientConnection};
 use super::grpc_requests::{GrpcRequests, PREFIX_BYTES};
 use super::idle::IdleTimer;
 use super::message::{TRANSFER_TIMEOUT, charge_response, decode_append_request};
+use super::read_budget::ReadBudget;
 use crate::ingress::Ingress;
 
 const APPEND_PATH: &str = "/nuvale.v1.Ledger/Append";
@@ -40,6 +41,12 @@ const APPEND_PATH: &str = "/nuvale.v1.Ledger/Append";
 const CALL_WINDOW_BYTES: u32 = 512 << 10;
 const CONNECTION_WINDOW_BYTES: u32 = 4 << 20;
 const MAX_CALLS_PER_CONNECTION: u32 = 2048;
+/// A `HEADERS` and an `RST_STREAM` frame.
+const MIN_CANCELLED_CALL_BYTES: usize = 9 + 13;
+/// HTTP/2 does not count a cancelled call against [`MAX_CALLS_PER_CONNECTION`], so a stall of the node can
+/// queue any number. The library ends the connection if it holds more than that limit, and so reads only
+/// this much until all calls are accepted. Its buffer may hold as much again.
+const READ_BUDGET_BYTES: usize = MAX_CALLS_PER_CONNECTION as usize * MIN_CANCELLED_CALL_BYTES / 2;
 pub(super) const MAX_HEADER_BYTES: u32 = 8 << 10;
 /// What a connection's HTTP/2 buffers and each of its calls are charged.
 const HTTP2_COST_BYTES: usize = 48 << 10;
@@ -80,12 +87,14 @@ impl<S: UnaryService> GrpcServer<S> {
         let (caller, is_write_blocked) =
             (connection.caller.clone(), connection.is_write_blocked.clone());
         let mut charge = caller.sessions.try_charge(HTTP2_COST_BYTES)?;
+        let read_budget = ReadBudget::new(READ_BUDGET_BYTES);
         let handshake = Builder::new()
             .initial_window_size(CALL_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
+            .max_pending_accept_reset_streams(MAX_CALLS_PER_CONNECTION as usize)
             .max_header_list_size(MAX_HEADER_BYTES)
-            .handshake(connection);
+            .handshake(read_budget.limit_stream(connection));
         let mut connection = tokio::time::timeout(TRANSFER_TIMEOUT, handshake).await??;
         let (mut idle_timer, mut is_closing) = (IdleTimer::new(), false);
         // A call that has ended occupies memory until its last frame is written.
@@ -96,6 +105,9 @@ impl<S: UnaryService> GrpcServer<S> {
                     unwritten_call_count += 1;
                 }
                 let accepted = connection.poll_accept(task)?;
+                if accepted.is_pending() {
+                    read_budget.refill();
+                }
                 if !is_write_blocked.load(Ordering::Relaxed) {
                     unwritten_call_count = 0;
                 }
@@ -111,10 +123,12 @@ impl<S: UnaryService> GrpcServer<S> {
                     connection.graceful_shutdown();
                     continue;
                 }
-                let Some((request, responder)) = std::task::ready!(accepted) else {
+                let Some((request, mut responder)) = std::task::ready!(accepted) else {
                     return Poll::Ready(Ok(()));
                 };
-                calls.spawn(self.clone().serve_call(caller.clone(), request, responder));
+                if responder.poll_reset(task).is_pending() {
+                    calls.spawn(self.clone().serve_call(caller.clone(), request, responder));
+                }
             }
         })
         .await

@@ -17,6 +17,7 @@ mod idle;
 mod intake;
 mod message;
 mod read;
+mod read_budget;
 mod read_pool;
 mod starting;
 mod times;
@@ -51,7 +52,6 @@ pub use self::starting::serve_start_status;
 pub use self::times::BlockRequester;
 use crate::ingress::Ingress;
 use crate::listener::accept_connections;
-use crate::security::Event;
 use crate::threads::DedicatedRuntime;
 
 const SOCKET_BUFFER_BYTES: usize = 16 << 10;
@@ -79,7 +79,9 @@ pub async fn serve_clients(service: Service, port: ClientPort) -> anyhow::Result
     let grpc = Arc::new(GrpcServer { unary, served: served.clone(), ingress: ingress.clone() });
     while let Some((source, stream)) = connections.next().await {
         let Some(connection) = table.admit(source, stream) else { continue };
-        served.security.record_event(&source, Event::Connected { port: "client" });
+        if !served.security.admit_connection(&source, "client") {
+            continue;
+        }
         if connection.get_protocol() == Some(FRAMED_APPEND_PROTOCOL) {
             tokio::spawn(serve_framed_append(
                 served.clone(),

@@ -2,6 +2,7 @@
 //!
 //! The nodes keep their state between cases, so failures are not shrunk. The seed is fixed.
 
+mod cancelled_calls;
 mod clients;
 mod framed_reads;
 mod idle_connections;
