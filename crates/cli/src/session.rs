@@ -63,7 +63,11 @@ impl Session {
             .refresh_epochs()
             .await
             .with_context(|| format!("cannot fetch the epochs with the key {:?}", options.key))?;
-        client.get_status().await;
+        // A status reveals a node that is ahead. Nodes refuse it to a host key, and raise an alert.
+        let public_key = options.key.load_signer()?.public_key();
+        if client.cluster().get_committee().find_role(&public_key).is_some() {
+            client.get_status().await;
+        }
         Ok(client.cluster().get_epochs())
     }
 

@@ -5,6 +5,8 @@ import json
 import os
 import re
 import signal
+import socket
+import ssl
 from pathlib import Path
 from typing import Any
 
@@ -182,3 +184,26 @@ def test_a_stolen_key_of_another_role_is_blocked_and_replaced(
     read_ledger(key_file, 0, expected_code=1)
     read_ledger("new.key", 3)
     assert '"event":"connected"' in run_step(cluster, 6, 0, **party)
+
+
+def test_each_address_of_a_busy_key_is_logged(cluster: LocalCluster, tmp_path: Path) -> None:
+    identity = ["--cluster", cluster.cluster_file, "--key", cluster.get_key_file(1)]
+    run_command(BINARY, "certificates", "--output-dir", tmp_path, *identity)
+    context = ssl.create_default_context(cafile=tmp_path / "node-0.pem")
+    context.load_cert_chain(tmp_path / "client.pem", tmp_path / "client.key.pem")
+    context.set_alpn_protocols(["h2"])
+    addresses = [f"127.0.1.{index}" for index in range(1, 51)]
+    for address in addresses:
+        node_address = ("127.0.0.1", cluster.base_port + 1)
+        connection = socket.create_connection(node_address, source_address=(address, 0))
+        with context.wrap_socket(connection, server_hostname="nuvale") as stream:
+            assert stream.recv(1)
+    for address in addresses:
+        wait_for_record(cluster, 0, event="connected", party="member:1", address=address)
+
+
+def test_a_host_key_fetches_the_configuration_without_a_refusal(cluster: LocalCluster) -> None:
+    identity = ["--cluster", cluster.cluster_file, "--key", cluster.directory / "nodes/3/host.key"]
+    run_command(BINARY, "configuration", "fetch", *identity)
+    for node_id in cluster.node_ids:
+        assert cluster.get_metrics(node_id)["nuvale_security_refusals_total", "call"] == 0
