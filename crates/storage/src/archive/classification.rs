@@ -6,6 +6,19 @@ use object_store::RetryError;
 
 use super::ArchiveFault;
 
+/// The error codes of S3 for a wrong bucket or region. Most have the status 400.
+const CONFIGURATION_CODES: [&str; 6] = [
+    "NoSuchBucket",
+    "InvalidBucketName",
+    "AuthorizationHeaderMalformed",
+    "IllegalLocationConstraintException",
+    "IncorrectEndpoint",
+    "InvalidRegion",
+];
+/// The codes with which S3 refuses credentials with the status 400.
+const CREDENTIAL_CODES: [&str; 4] =
+    ["ExpiredToken", "InvalidToken", "InvalidTokenId", "TokenRefreshRequired"];
+
 fn iter_causes<'error>(
     error: &'error (dyn Error + 'static),
 ) -> impl Iterator<Item = &'error (dyn Error + 'static)> {
@@ -21,6 +34,12 @@ fn find_status(error: &object_store::Error) -> Option<u16> {
     Some(find_http_failure(error)?.status()?.as_u16())
 }
 
+/// S3 answers 301 without a `Location` for a bucket of another region. The library's type for that is private.
+fn is_wrong_endpoint(error: &object_store::Error) -> bool {
+    let cause = find_http_failure(error).and_then(Error::source);
+    cause.is_some_and(|it| it.to_string().starts_with("Received redirect without LOCATION"))
+}
+
 /// The `Code` element of an S3 error response.
 fn find_error_code(body: &str) -> Option<&str> {
     body.split_once("<Code>")?.1.split('<').next()
@@ -30,7 +49,9 @@ pub(super) fn classify_error(error: &object_store::Error) -> ArchiveFault {
     use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
     let code = find_http_failure(error).and_then(RetryError::body).and_then(find_error_code);
     match (find_status(error), code, error) {
-        (_, Some("NoSuchBucket"), _) => ArchiveFault::Misconfigured,
+        (_, Some(code), _) if CONFIGURATION_CODES.contains(&code) => ArchiveFault::Misconfigured,
+        (_, Some(code), _) if CREDENTIAL_CODES.contains(&code) => ArchiveFault::Denied,
+        _ if is_wrong_endpoint(error) => ArchiveFault::Misconfigured,
         // A proxy without a backend answers 404 too. A store says what it lacks, as in `NoSuchKey`.
         (Some(404), Some(code), NotFound { .. }) if code.starts_with("NoSuch") => {
             ArchiveFault::Missing

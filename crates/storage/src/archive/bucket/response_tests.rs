@@ -84,3 +84,22 @@ async fn no_request_uses_http_if_the_operator_forbids_it() {
         assert_eq!(bucket.read_range("object", 0..1).await.err().unwrap().fault, expected);
     }
 }
+
+#[tokio::test]
+async fn refused_credentials_and_a_wrong_region_are_no_outage() {
+    use ArchiveFault::{Denied, Misconfigured, Unavailable};
+    for (status, body, expected) in [
+        ("400 Bad Request", "<Error><Code>ExpiredToken</Code></Error>", Denied),
+        ("400 Bad Request", "<Error><Code>InvalidToken</Code></Error>", Denied),
+        (
+            "400 Bad Request",
+            "<Error><Code>AuthorizationHeaderMalformed</Code></Error>",
+            Misconfigured,
+        ),
+        ("301 Moved Permanently", "<Error><Code>PermanentRedirect</Code></Error>", Misconfigured),
+        ("400 Bad Request", "<Error><Code>RequestTimeout</Code></Error>", Unavailable),
+    ] {
+        let result = connect_bucket(status, body).read_range("object", 0..1).await;
+        assert_eq!(result.err().unwrap().fault, expected, "{body}");
+    }
+}
