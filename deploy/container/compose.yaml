@@ -3,7 +3,12 @@
 
 x-common: &common
   image: ${IMAGE:-nuvale}
+  # Docker cannot exempt exit code 2, as the systemd units do. It doubles its delay between restarts.
   restart: unless-stopped
+  # The default driver never rotates its file.
+  logging:
+    driver: local
+    options: {max-size: 20m, max-file: "5"}
   read_only: true
   cap_drop: [ALL]
   security_opt: [no-new-privileges]
@@ -21,6 +26,9 @@ services:
     ulimits:
       # A core dump would contain the key.
       core: 0
+    # Equal limits forbid swap, which would contain the key.
+    mem_limit: 1g
+    memswap_limit: 1g
     volumes:
       - ./etc/nuvale:/etc/nuvale:ro
       # The counter. Exclude it from backups and snapshots.

@@ -78,6 +78,10 @@ fn describe_failure(action: &'static str, path: &Path) -> impl FnOnce(io::Error)
 /// Returns when the parent has exited, or when a write of the counter has failed (R5).
 pub fn run_process(options: &ProcessOptions) -> Result<(), ProcessError> {
     let ProcessOptions { directory, node_id, state_directory, socket, .. } = options;
+    // A core dump would contain the key, and a limit on its size does not apply to a piped `core_pattern`.
+    #[cfg(target_os = "linux")]
+    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)
+        .map_err(|error| describe_failure("disable core dumps for", socket)(error.into()))?;
     let (cluster_file, key_file) =
         (directory.get_cluster_file(), directory.get_enclave_key_file(*node_id));
     let (genesis, key) = (read_cluster_file(&cluster_file)?, read_key_file(&key_file)?);

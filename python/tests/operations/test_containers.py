@@ -143,3 +143,10 @@ def test_an_image_without_ca_certificates_is_named(stopped_cluster: LocalCluster
     }
     command = [BINARY, "node", "--cluster-dir", directory, "--node", 0]
     run_command(*command, env=variables, expected_code=2, expected_error="No CA certificates")
+
+
+def test_logs_are_rotated_and_the_enclave_does_not_swap() -> None:
+    services = yaml.safe_load((CONTAINER_DIRECTORY / "compose.yaml").read_text())["services"]
+    for service in services.values():
+        assert {"max-size", "max-file"} <= service["logging"]["options"].keys()
+    assert services["enclave"]["memswap_limit"] == services["enclave"]["mem_limit"]
