@@ -13,7 +13,7 @@ use nuvale_client::{
 use nuvale_types::{PublicKey, Signature, SigningKey, StreamId};
 use tokio::sync::watch;
 
-use crate::support::TestCluster;
+use crate::support::{TestCluster, wait_until};
 
 #[derive(Clone, Copy, Debug)]
 enum Behavior {
@@ -110,29 +110,45 @@ async fn an_entry_that_is_not_signed_is_rejected_and_never_commits() {
     }
 }
 
-#[tokio::test]
-async fn keyed_entries_that_are_not_signed_are_rejected_and_never_commit() {
+async fn check_unsigned_keyed_entries(fault: Behavior) {
     let cluster = TestCluster::start(4).await;
-    let (client, behavior, _) = create_client(&cluster, Duration::from_secs(5));
+    // Each unsigned entry waits for all of it. The signed ones need it on a loaded machine.
+    let (client, behavior, signature_count) = create_client(&cluster, Duration::from_secs(30));
     let writer = &client.open_keyed_writer().await.unwrap();
-    for (sequence, fault) in (0..).zip([Behavior::Fail, Behavior::Hang]) {
-        // All entries but the first wait for a later round.
-        let append_after_delay = |index: u64, payload: &'static [u8]| async move {
-            tokio::time::sleep(Duration::from_millis(300 * index)).await;
-            let idempotency_key = Some(format!("{fault:?} {index}"));
-            writer.append(&Envelope { idempotency_key, ..Default::default() }, payload).await
-        };
-        behavior.send_replace(fault);
-        for outcome in join_all((0..3).map(|index| append_after_delay(index, b"unsigned"))).await {
-            assert!(
-                matches!(outcome, Err(AppendError::Rejected(Rejection::NotSent(Error::Signer(_))))),
-                "{fault:?} gives {outcome:?}"
-            );
-        }
-        behavior.send_replace(Behavior::Sign);
-        let keyed = append_after_delay(0, b"signed").await.unwrap();
-        assert_eq!((keyed.entry.sequence, keyed.is_repeat), (sequence, false));
+    let append = |key: &str, payload: &'static [u8]| {
+        let envelope = Envelope { idempotency_key: Some(key.into()), ..Default::default() };
+        async move { writer.append(&envelope, payload).await }
+    };
+    // Opens the connections and the stream, and makes the first lookup.
+    append("first", b"signed").await.unwrap();
+    behavior.send_replace(fault);
+    signature_count.store(0, Ordering::Relaxed);
+    // These join a later round, and only once the signer is the first entry's sole obstacle.
+    let append_later = async |key| {
+        let is_signing = async || signature_count.load(Ordering::Relaxed) > 0;
+        wait_until("the first entry reaches the signer", is_signing).await;
+        append(key, b"unsigned").await
+    };
+    let outcomes = tokio::join!(append("0", b"unsigned"), append_later("1"), append_later("2"));
+    for outcome in <[_; 3]>::from(outcomes) {
+        assert!(
+            matches!(outcome, Err(AppendError::Rejected(Rejection::NotSent(Error::Signer(_))))),
+            "{fault:?} gives {outcome:?}"
+        );
     }
+    behavior.send_replace(Behavior::Sign);
+    let keyed = append("0", b"signed").await.unwrap();
+    assert_eq!((keyed.entry.sequence, keyed.is_repeat), (1, false));
+}
+
+#[tokio::test]
+async fn keyed_entries_of_a_failing_key_are_rejected_and_never_commit() {
+    check_unsigned_keyed_entries(Behavior::Fail).await;
+}
+
+#[tokio::test]
+async fn keyed_entries_of_a_hung_key_are_rejected_and_never_commit() {
+    check_unsigned_keyed_entries(Behavior::Hang).await;
 }
 
 #[tokio::test]
