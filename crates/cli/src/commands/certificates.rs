@@ -9,7 +9,7 @@ use nuvale_api::tls::format_trusted_certificates;
 
 use crate::exit::ClassifyError;
 use crate::options::ClientOptions;
-use crate::output::print_line;
+use crate::output::{print_line, print_progress};
 use crate::session::Session;
 
 /// The command also works without a node.
@@ -17,6 +17,8 @@ const EPOCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A file that never expired would undo what an HSM protects.
 const EXTERNAL_KEY_LIFETIME: Duration = Duration::from_hours(24);
+/// The files are a second secret that reads the member's payloads, so a forgotten copy must expire.
+const KEY_FILE_LIFETIME: Duration = Duration::from_hours(30 * 24);
 const MAX_LIFETIME: Duration = Duration::from_hours(3650 * 24);
 
 /// Write the TLS files with which a stock gRPC client connects to the nodes
@@ -31,7 +33,7 @@ pub struct Arguments {
     /// The directory for the files. Existing ones are replaced
     #[arg(long = "output-dir", value_name = "D")]
     output_directory: PathBuf,
-    /// How long client.key.pem opens connections, such as 12h [default: 24h for a pkcs11: key, else no limit]
+    /// How long client.key.pem opens connections, such as 12h [default: 24h for a pkcs11: key, else 30d]
     #[arg(long, value_name = "DURATION", value_parser = parse_lifetime)]
     valid_for: Option<Duration>,
     #[command(flatten)]
@@ -48,8 +50,10 @@ pub async fn run(
     Arguments { output_directory, valid_for, client }: &Arguments,
 ) -> anyhow::Result<()> {
     let signer = client.key.load_signer()?;
-    let lifetime = valid_for.or(signer.find_local_key().is_none().then_some(EXTERNAL_KEY_LIFETIME));
-    let identity = signer.delegate_key(lifetime.map(|lifetime| SystemTime::now() + lifetime)).await;
+    let default_lifetime =
+        signer.find_local_key().map_or(EXTERNAL_KEY_LIFETIME, |_| KEY_FILE_LIFETIME);
+    let expiry_time = SystemTime::now() + valid_for.unwrap_or(default_lifetime);
+    let identity = signer.delegate_key(Some(expiry_time)).await;
     let identity = identity.map_err(nuvale_client::Error::from)?;
     let client = Session::load(client).or_usage_error()?.client;
     if !matches!(tokio::time::timeout(EPOCH_TIMEOUT, client.refresh_epochs()).await, Ok(Ok(()))) {
@@ -73,5 +77,9 @@ pub async fn run(
         let path = write_file(&format!("node-{}.pem", node.id), 0o644, trusted)?;
         print_line(format_args!("{} {}", node.client_address, path.display()))?;
     }
+    let expiry_time = humantime::format_rfc3339_seconds(expiry_time);
+    print_progress(format_args!(
+        "client.pem expires at {expiry_time}; run this command again before then"
+    ));
     Ok(())
 }
