@@ -54,6 +54,12 @@ mod native {
 
     #[pymodule_init]
     fn initialize_module(module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
-        crate::warnings::enable_epoch_file_warnings(module.py())
+        // This precedes every handler of C's `exit`, even of a PKCS #11 library that is still being loaded.
+        // SAFETY: The function calls no Python API. If the table is full, its own exit handler remains.
+        #[expect(unsafe_code)]
+        unsafe {
+            pyo3::ffi::Py_AtExit(Some(nuvale_signer::stop_token_calls))
+        };
+        crate::warnings::enable_warnings(module.py())
     }
 }

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::{env, thread};
 
 use nuvale_api::tls::build_client_config;
-use nuvale_api::tls::get_server_name;
+use nuvale_api::tls::{DelegationRequest, get_server_name};
 use nuvale_types::MemberId;
 use nuvale_types::fixtures::{build_configuration, derive_member_key};
 
@@ -24,6 +24,13 @@ extern "C" fn start_handshake() {
             let config = build_client_config(&derive_member_key(MemberId(0)), host_key, &[]);
             rustls::ClientConnection::new(config, get_server_name()).unwrap().wants_write()
         };
+        let sign_with_delegated_key = || {
+            let key = derive_member_key(MemberId(0));
+            let request = DelegationRequest::new(key.public_key(), None);
+            let signature = key.sign(request.get_signed_bytes());
+            rustls::sign::Signer::sign(&request.attach_signature(signature), b"handshake").unwrap()
+        };
+        thread::spawn(sign_with_delegated_key).join().unwrap();
         println!("has_client_hello={}", thread::spawn(connect).join().unwrap());
     }
 }

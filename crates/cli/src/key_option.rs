@@ -1,6 +1,6 @@
 //! The value of `--key`: a key file or a `pkcs11:` URI.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -61,6 +61,23 @@ impl KeyOption {
             .with_context(|| format!("cannot create {directory:?}; set XDG_STATE_HOME"))
             .or_usage_error()?;
         Ok(directory.join(format!("{public_key}.{extension}")))
+    }
+}
+
+/// Exits with code 2 if anything but the key has a PIN, because messages repeat other arguments.
+pub fn reject_misplaced_pin() {
+    let has_pin = |text: &OsStr| text.to_string_lossy().to_lowercase().contains("pin-value=");
+    let arguments = Vec::from_iter(std::env::args_os());
+    let is_misplaced = |pair: &[OsString]| {
+        has_pin(&pair[1])
+            && pair[0] != "--key"
+            && !pair[1].as_encoded_bytes().starts_with(b"--key=")
+    };
+    let is_in_variable = std::env::var_os("NUVALE_CLUSTER").is_some_and(|it| has_pin(&it));
+    if is_in_variable || arguments.windows(2).any(is_misplaced) {
+        let message =
+            "only --key and NUVALE_KEY may have `pin-value=`; quote the whole pkcs11: URI\n";
+        clap::Error::raw(clap::error::ErrorKind::InvalidValue, message).exit();
     }
 }
 

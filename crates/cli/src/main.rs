@@ -52,6 +52,7 @@ Exit codes:
   3  the outcome is unknown or the cluster is unavailable";
 
 fn main() {
+    key_option::reject_misplaced_pin();
     let CommandLine { command, log_format } = CommandLine::parse();
     disable_huge_pages_unless_useful(&command);
     nuvale_testkit::local_cluster::exit_with_supervisor();

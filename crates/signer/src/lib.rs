@@ -2,9 +2,13 @@
 //!
 //! An external key signs each submission, and one short-lived TLS certificate that all connections share.
 
+mod call_limit;
+mod login;
+mod module;
 mod pkcs11;
 mod secret_file;
 mod source;
+mod token;
 mod uri;
 
 use std::fmt;
@@ -16,6 +20,7 @@ use nuvale_api::files::FileError;
 use nuvale_api::tls::{ClientCertificate, DelegatedKey, DelegationRequest};
 use nuvale_types::{PublicKey, Signature, SigningKey};
 
+pub use self::module::stop_token_calls;
 pub use self::secret_file::report_readable_secret;
 pub use self::source::KeySource;
 pub use self::uri::Pkcs11Uri;
@@ -27,6 +32,8 @@ const CERTIFICATE_LIFETIME: Duration = Duration::from_secs(3600);
 /// The remaining lifetime tolerates a node's clock that is ahead.
 const CERTIFICATE_RENEWAL_AGE: Duration = Duration::from_secs(900);
 const RENEWAL_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+/// How long a connection waits for a renewal before it presents the previous certificate.
+const RENEWAL_WAIT: Duration = Duration::from_millis(100);
 /// A signature that has taken this long is the cause of a timeout.
 const MIN_REPORTED_DELAY: Duration = Duration::from_millis(250);
 
@@ -197,22 +204,34 @@ impl Signer {
         };
         let now = read_time();
         cached.take_if(|issued| now >= issued.expiry_time);
-        if let Some(issued) = cached.as_ref().filter(|issued| now < issued.renewal_time) {
-            return Ok(issued.certificate.clone());
+        let Some(issued) = cached.as_mut() else {
+            return Ok(cached.insert(self.issue_certificate(now).await?).certificate.clone());
+        };
+        let previous = issued.certificate.clone();
+        if now < issued.renewal_time {
+            return Ok(previous);
         }
+        // Reads continue while the key is unavailable, so the renewal holds no lock and outlives its caller.
+        issued.renewal_time = now + RENEWAL_RETRY_INTERVAL;
+        drop(cached);
+        let renewal = tokio::spawn(self.clone().renew_certificate(now));
+        match tokio::time::timeout(RENEWAL_WAIT, renewal).await {
+            Ok(Ok(Some(certificate))) => Ok(certificate),
+            _ => Ok(previous),
+        }
+    }
+
+    async fn issue_certificate(&self, now: SystemTime) -> Result<IssuedCertificate, SignerError> {
         let (renewal_time, expiry_time) =
             (now + CERTIFICATE_RENEWAL_AGE, now + CERTIFICATE_LIFETIME);
-        let issued = match (self.delegate_key(Some(expiry_time)).await, cached.take()) {
-            (Ok(key), _) => {
-                IssuedCertificate { certificate: key.into_certificate(), renewal_time, expiry_time }
-            }
-            // Reads continue while the key is unavailable.
-            (Err(_), Some(issued)) => {
-                IssuedCertificate { renewal_time: now + RENEWAL_RETRY_INTERVAL, ..issued }
-            }
-            (Err(error), None) => return Err(error),
-        };
-        Ok(cached.insert(issued).certificate.clone())
+        let certificate = self.delegate_key(Some(expiry_time)).await?.into_certificate();
+        Ok(IssuedCertificate { certificate, renewal_time, expiry_time })
+    }
+
+    async fn renew_certificate(self, now: SystemTime) -> Option<ClientCertificate> {
+        let Backend::External(_, cached) = &self.0.backend else { return None };
+        let issued = self.issue_certificate(now).await.ok()?;
+        Some(cached.lock().await.insert(issued).certificate.clone())
     }
 }
 
@@ -264,6 +283,34 @@ mod tests {
                 expected,
                 "at {elapsed_s} s"
             );
+        }
+    }
+
+    /// Makes one signature, and then hangs.
+    struct HangingKey(SigningKey, AtomicU32);
+
+    impl ExternalKey for HangingKey {
+        fn get_public_key(&self) -> PublicKey {
+            self.0.public_key()
+        }
+
+        fn sign_message(&self, message: Vec<u8>) -> BoxFuture<'_, Result<Signature, SignerError>> {
+            match self.1.fetch_add(1, Ordering::Relaxed) {
+                0 => Box::pin(std::future::ready(Ok(self.0.sign(&message)))),
+                _ => Box::pin(std::future::pending()),
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hung_renewal_withholds_no_valid_certificate() {
+        let signer =
+            Signer::from_external_key(HangingKey(SigningKey::from_seed([1; 32]), 0.into()));
+        signer.get_certificate().await.unwrap();
+        let renewal_time = SystemTime::now() + CERTIFICATE_RENEWAL_AGE + Duration::from_secs(60);
+        for _ in 0..3 {
+            let certificate = signer.get_certificate_at(|| renewal_time);
+            tokio::time::timeout(Duration::from_millis(500), certificate).await.unwrap().unwrap();
         }
     }
 }

@@ -8,6 +8,7 @@ use nuvale_api::files::{generate_key, read_key_file, write_key_file};
 use nuvale_types::PublicKey;
 
 use crate::pkcs11::{Pkcs11Key, create_token_key};
+use crate::uri::{build_error, resembles_uri};
 use crate::{Pkcs11Uri, Signer, SignerError, report_readable_secret};
 
 /// Its `Debug` form has no PIN.
@@ -18,13 +19,16 @@ pub enum KeySource {
 }
 
 impl KeySource {
-    /// Anything but a `pkcs11:` URI is a path.
+    /// Anything but a `pkcs11:` URI is a path. A mistyped URI is refused, so that it names no key file.
     pub fn parse(text: impl Into<OsString>) -> Result<Self, SignerError> {
         let text = text.into();
         match text.to_str().and_then(|text| text.split_once(':')) {
             Some((scheme, attributes)) if scheme.trim().eq_ignore_ascii_case("pkcs11") => {
                 Pkcs11Uri::parse(attributes.trim()).map(Self::Pkcs11)
             }
+            _ if resembles_uri(&text.to_string_lossy()) => Err(build_error(
+                "the key has parts of a URI, so it must be UTF-8 and start with `pkcs11:`, without quotes",
+            )),
             _ => Ok(Self::File(text.into())),
         }
     }
@@ -58,7 +62,42 @@ impl fmt::Debug for KeySource {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::File(path) => path.fmt(formatter),
-            Self::Pkcs11(uri) => uri.to_string().fmt(formatter),
+            Self::Pkcs11(_) => "pkcs11:...".fmt(formatter),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mistyped_uri_is_no_path() {
+        let attributes = "token=bank;object=key?module-path=/lib/a.so&pin-value=s3cret";
+        let prefixes = [
+            "'pkcs11:",
+            "\"pkcs11:",
+            "\u{201c}pkcs11:",
+            "\u{feff}pkcs11:",
+            "<pkcs11:",
+            "NUVALE_KEY=pkcs11:",
+            "./pkcs11:",
+            "pkcs11;",
+            "pkcs11",
+            "pkcs#11:",
+            "pksc11:",
+            "pkcs1:",
+            "",
+        ];
+        let others =
+            ["'pkcs11:id=%01", "pkcs1:token=bank", "pkcs11%3Aid%3D1", "id=1?module_path=a"];
+        let texts = prefixes.map(|prefix| format!("{prefix}{attributes}"));
+        for text in texts.into_iter().chain(others.map(String::from)) {
+            let message = KeySource::parse(&text).expect_err(&text).to_string();
+            assert!(message.contains("`pkcs11:`") && !message.contains("s3cret"), "{message}");
+        }
+        for path in ["/etc/pkcs11/bank.key", "site=a/id=7/token.key", "12:00.key", "it's.key"] {
+            assert!(matches!(KeySource::parse(path), Ok(KeySource::File(_))), "{path}");
         }
     }
 }

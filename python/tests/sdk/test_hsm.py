@@ -11,6 +11,7 @@ import pytest
 import nuvale
 
 from gateway_support import Gateway
+from hsm_support import create_member_key
 from support import BINARY, TIMEOUT_S, LocalCluster, run_command
 
 APPEND_PROGRAM = """
@@ -23,18 +24,7 @@ print(client.open_stream().append(b"from Python").to_json())
 @pytest.fixture
 def uri(cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> str:
     """The second key of member 0."""
-    (tmp_path / "tokens").mkdir()
-    (tmp_path / "softhsm.conf").write_text(f"directories.tokendir = {tmp_path}/tokens")
-    monkeypatch.setenv("SOFTHSM2_CONF", str(tmp_path / "softhsm.conf"))
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-    pins = ["--so-pin", "12345678", "--pin", "4711"]
-    run_command("softhsm2-util", "--init-token", "--free", "--label", "bank", *pins)
-    module_path = "/usr/lib/softhsm/libsofthsm2.so"
-    uri = f"pkcs11:token=bank;object=member?module-path={module_path}&pin-value=4711"
-    part = tmp_path / "part.toml"
-    part.write_text(run_command(BINARY, "keygen", "member", "--id", 0, "--key", uri))
-    cluster.change_configuration("--add-key", part)
-    return uri
+    return create_member_key(cluster, tmp_path, monkeypatch)
 
 
 def test_the_sdk_and_the_gateway_append(cluster: LocalCluster, uri: str) -> None:
@@ -72,3 +62,13 @@ def test_exported_tls_files_expire(
         else:
             with pytest.raises(ssl.SSLError, match="EXPIRED"):
                 stream.recv(1)
+
+
+def test_tls_files_of_a_key_file_expire_after_30_days(
+    shared_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    identity = ["--cluster", shared_cluster.cluster_file, "--key", shared_cluster.get_key_file(0)]
+    run_command(BINARY, "certificates", "--output-dir", tmp_path, *identity)
+    check_expiry = ["openssl", "x509", "-noout", "-in", tmp_path / "client.pem", "-checkend"]
+    run_command(*check_expiry, 29 * 86400)
+    run_command(*check_expiry, 31 * 86400, expected_code=1)

@@ -15,6 +15,7 @@ use rustls::server::ParsedCertificate;
 use rustls::{CertificateError, Error};
 
 use super::SERVER_NAME;
+use super::ecdsa_key::EcdsaKey;
 
 /// RFC 8410, section 7: the DER bytes that precede the seed in a PKCS #8 document.
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -29,7 +30,7 @@ pub fn format_trusted_certificates(host_key: PublicKey) -> String {
 
 /// Returns the certificates of `key` and of a new root whose private key is discarded.
 pub(super) fn certify_with_discarded_root(key: &impl PublicKeyData) -> [Certificate; 2] {
-    let root_key = generate_ecdsa_key();
+    let root_key = EcdsaKey::generate();
     let (mut subject, mut root) = (describe_issuer(key), describe_issuer(&root_key));
     subject.use_authority_key_identifier_extension = true;
     root.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
@@ -55,6 +56,7 @@ pub(super) fn convert_key(key: &SigningKey) -> KeyPair {
     KeyPair::from_pkcs8_der_and_sign_algo(&document, &PKCS_ED25519).expect("any seed is a key")
 }
 
+#[cfg(feature = "server")]
 pub(super) fn generate_ecdsa_key() -> KeyPair {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).expect("the system provides randomness")
 }
@@ -65,7 +67,7 @@ pub(super) fn issue_certificate(subject: &KeyPair, issuer: &KeyPair) -> Certific
 }
 
 pub(super) fn issue_expiring_certificate(
-    subject: &KeyPair,
+    subject: &impl PublicKeyData,
     issuer: &impl rcgen::SigningKey,
     expiry_time: Option<SystemTime>,
 ) -> Certificate {

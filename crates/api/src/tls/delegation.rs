@@ -6,15 +6,16 @@ use std::time::SystemTime;
 
 use nuvale_types::{PublicKey, Signature, SigningKey};
 use pem::Pem;
-use rcgen::{KeyPair, PublicKeyData};
+use rcgen::PublicKeyData;
 use rustls::pki_types::CertificateDer;
 use rustls::sign::{self, CertifiedKey};
 use rustls::{Error, SignatureAlgorithm, SignatureScheme};
 
 use super::certificates::{
-    ConfiguredKey, certify_with_discarded_root, convert_key, generate_ecdsa_key, issue_certificate,
+    ConfiguredKey, certify_with_discarded_root, convert_key, issue_certificate,
     issue_expiring_certificate,
 };
+use super::ecdsa_key::EcdsaKey;
 use super::provider::HandshakeKey;
 
 /// The certificate chain and the key with which a client authenticates. Cheap to clone.
@@ -31,7 +32,7 @@ impl ClientCertificate {
 
 /// A new ECDSA key whose certificate awaits the signature of its issuer.
 pub struct DelegationRequest {
-    key: KeyPair,
+    key: EcdsaKey,
     issuer: PublicKey,
     signed_bytes: Vec<u8>,
     /// Ends with 64 zeros in place of the signature.
@@ -41,7 +42,7 @@ pub struct DelegationRequest {
 impl DelegationRequest {
     /// Nodes refuse a handshake after `expiry_time`.
     pub fn new(issuer: PublicKey, expiry_time: Option<SystemTime>) -> Self {
-        let key = generate_ecdsa_key();
+        let key = EcdsaKey::generate();
         let recorder =
             RecordingIssuer { key: ConfiguredKey(issuer), signed_bytes: RefCell::default() };
         let certificate = issue_expiring_certificate(&key, &recorder, expiry_time).der().to_vec();
@@ -90,26 +91,27 @@ impl rcgen::SigningKey for RecordingIssuer {
 /// Authenticates as its issuer. Its PEM form suits a stock TLS library.
 #[derive(Clone, Debug)]
 pub struct DelegatedKey {
-    key: Arc<KeyPair>,
+    key: Arc<EcdsaKey>,
     chain: Vec<CertificateDer<'static>>,
 }
 
 impl DelegatedKey {
     pub fn format_private_key(&self) -> String {
-        self.key.serialize_pem()
+        format_pem("PRIVATE KEY", &self.key.encode_pkcs8())
     }
 
     pub fn format_certificate_chain(&self) -> String {
-        let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
-        let format = |der: &CertificateDer| {
-            pem::encode_config(&Pem::new("CERTIFICATE", der.to_vec()), config)
-        };
-        self.chain.iter().map(format).collect()
+        self.chain.iter().map(|der| format_pem("CERTIFICATE", der)).collect()
     }
 
     pub fn into_certificate(self) -> ClientCertificate {
         ClientCertificate(Arc::new(CertifiedKey::new(self.chain.clone(), Arc::new(self))))
     }
+}
+
+fn format_pem(label: &str, der: &[u8]) -> String {
+    let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+    pem::encode_config(&Pem::new(label, der), config)
 }
 
 impl sign::SigningKey for DelegatedKey {
@@ -124,8 +126,7 @@ impl sign::SigningKey for DelegatedKey {
 
 impl sign::Signer for DelegatedKey {
     fn sign(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
-        rcgen::SigningKey::sign(&*self.key, message)
-            .map_err(|error| Error::General(error.to_string()))
+        Ok(self.key.sign_message(message))
     }
 
     fn scheme(&self) -> SignatureScheme {

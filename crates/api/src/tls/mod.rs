@@ -6,6 +6,7 @@
 
 mod certificates;
 mod delegation;
+mod ecdsa_key;
 mod frames;
 mod provider;
 #[cfg(feature = "server")]

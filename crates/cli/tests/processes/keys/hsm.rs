@@ -90,18 +90,27 @@ async fn each_unusable_uri_is_named_without_its_pin() {
     create_token(&cluster);
     let uri = format_uri("key").replace("pin-source=file:pin", &format!("pin-value={PIN}"));
     invoke_with_uri(&cluster, &uri, "keygen member --id 9").run().await.expect_exit_code(0);
-    for (old, new, message) in [
-        ("4711", "4711x", "refused the PIN"),
-        ("token=bank", "token=other", "0 tokens match"),
-        ("object=key", "object=other", "0 private keys match"),
-        ("libsofthsm2", "missing", "cannot load the module-path"),
-        ("object=", "label=", "\"label\" is not an attribute"),
+    for (old, new, exit_code, message) in [
+        ("4711", "4711x", 2, "refused the PIN"),
+        ("token=bank", "token=other", 3, "0 tokens match"),
+        ("object=key", "object=other", 2, "0 private keys match"),
+        ("libsofthsm2", "missing", 2, "cannot load the module-path"),
+        ("object=", "label=", 2, "\"label\" is not an attribute"),
+        ("&pin-value", ";pin-value", 2, "module-path contains pin-value="),
+        ("&pin-value", "?pin-value", 2, "module-path contains pin-value="),
+        ("&pin-value=", "%26pin:", 2, "cannot load the module-path"),
+        ("&pin-value", "&pin-source", 2, "the file that pin-source names"),
+        ("object=key", "object=key&pin=pin-4711", 2, "0 private keys match"),
+        ("token=bank", "token=My bank", 2, "quote the whole"),
+        ("pkcs11:", "'pkcs11:", 2, "without quotes"),
     ] {
         let outcome = invoke_with_uri(&cluster, &uri.replace(old, new), "read")
-            .expect_error(2, message)
+            .expect_error(exit_code, message)
             .await;
         assert!(!outcome.stderr.contains(PIN), "{}", outcome.stderr);
     }
+    let keygen = invoke_with_uri(&cluster, &format!("'{uri}'"), "keygen member --id 9");
+    keygen.expect_error(2, "without quotes").await;
     let help = Invocation::new("read --help").with_variable("NUVALE_KEY", &uri).run().await;
     assert!(!help.expect_exit_code(0).stdout.contains(PIN));
 }
