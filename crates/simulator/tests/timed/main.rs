@@ -1,6 +1,7 @@
 //! Runs with the model of time, links and disks.
 
 mod full_links;
+mod known_issues;
 mod large_clusters;
 mod outages;
 mod profiles;

@@ -1,0 +1,98 @@
+//! Faults after which appends stay slow or stop. Every duration here is simulated.
+
+use std::path::Path;
+
+use nuvale_bench::faults::FaultSchedule;
+use nuvale_bench::workload::Workload;
+use nuvale_simulator::timed::{Profile, Simulation, SimulationReport};
+use nuvale_test_support::expect_failure;
+
+/// One second of warmup precedes `duration_s` at `rate_scale` times the peak.
+fn build_simulation(
+    profile: &str,
+    node_count: u16,
+    rate_scale: f64,
+    duration_s: f64,
+    steps: &[&str],
+) -> Simulation {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let profile = Profile::load(&directory.join(format!("profiles/{profile}.toml"))).unwrap();
+    let mut workload = Workload::load(&directory.join("peak.toml"), rate_scale).unwrap();
+    (workload.phases[0].duration_s, workload.phases[1].duration_s) = (1.0, duration_s);
+    let steps = String::from_iter(steps.iter().map(|step| format!("{{ {step} }},")));
+    let faults = FaultSchedule::parse(&format!("steps = [{steps}]")).unwrap();
+    Simulation { faults, ..Simulation::new(profile, workload, node_count) }
+}
+
+fn run_simulation(simulation: Simulation) -> SimulationReport {
+    let report = simulation.run().unwrap();
+    println!("{report}");
+    report
+}
+
+fn get_p99_ms(report: &SimulationReport, second: usize) -> f64 {
+    report.clients.seconds[second].latency.p99_ms
+}
+
+/// At the peak, `max_faulty` followers are down from second 2 to second 4 of 6.
+fn run_absence(node_count: u16) -> SimulationReport {
+    let offsets = (0..(node_count - 1) / 3).map(|index| 3 * index + 2);
+    let nodes = Vec::from_iter(offsets.map(|offset| format!("leader+{offset}")));
+    let step = format!(r#"at_s = 2, action = "kill", nodes = {nodes:?}, duration_s = 2"#);
+    run_simulation(build_simulation("measured", node_count, 1.0, 5.0, &[&step]))
+}
+
+/// Whether the return has kept the leader, failed no append, and raised p99 by at most half.
+fn is_return_smooth(report: &SimulationReport) -> bool {
+    report.cluster.leader_changes.is_empty()
+        && report.clients.total.failed_count == 0
+        && (4..6).all(|second| get_p99_ms(report, second) <= 1.5 * get_p99_ms(report, 1))
+}
+
+#[test]
+fn two_returning_nodes_of_7_disturb_no_append() {
+    expect_failure(is_return_smooth(&run_absence(7)));
+}
+
+#[test]
+fn ten_returning_nodes_of_31_catch_up_within_their_absence_and_disturb_no_append() {
+    let report = run_absence(31);
+    // A tenth of a second at the peak.
+    let is_current = report.cluster.nodes.iter().all(|it| it.seconds[5].lag_entry_count < 15_000);
+    expect_failure(is_current && is_return_smooth(&report));
+}
+
+#[test]
+fn slow_disks_of_two_leaders_at_most_double_p99() {
+    let step = r#"at_s = 2, action = "slow", disk_factor = 30, nodes = ["leader", "leader+1"]"#;
+    let report = run_simulation(build_simulation("measured", 7, 1.0, 4.0, &[step]));
+    assert_eq!(report.clients.total.failed_count, 0);
+    expect_failure(report.clients.total.latency.p99_ms < 2.0 * get_p99_ms(&report, 1));
+}
+
+/// Node 4 is in every quorum, and restarts at second 20.
+#[test]
+fn a_restarted_node_connects_over_a_round_trip_of_1200_ms() {
+    let steps = [
+        r#"at_s = 1, action = "slow", delay_ms = 1200, nodes = [4]"#,
+        r#"at_s = 1, action = "kill", nodes = [5, 6]"#,
+        r#"at_s = 20, action = "kill", nodes = [4], duration_s = 0.1"#,
+    ];
+    let report = run_simulation(build_simulation("lan", 7, 0.0002, 60.0, &steps));
+    assert_eq!(report.clients.seconds[10].failed_count, 0);
+    expect_failure(report.clients.seconds[60].failed_count == 0);
+}
+
+/// Two seconds at five times the peak, and then five at the peak.
+#[test]
+fn p99_is_back_3_s_after_an_overload() {
+    let mut simulation = build_simulation("measured", 7, 1.0, 2.0, &[]);
+    let mut after = simulation.workload.phases[1].clone();
+    (after.duration_s, after.name) = (5.0, "after".into());
+    let overload = &mut simulation.workload.phases[1];
+    (overload.rate_start, overload.rate_end) = (750_000.0, 750_000.0);
+    simulation.workload.phases.push(after);
+    let report = run_simulation(simulation);
+    assert!(get_p99_ms(&report, 0) < 100.0);
+    expect_failure((6..8).all(|second| get_p99_ms(&report, second) < 200.0));
+}
