@@ -1,6 +1,7 @@
 //! What all clients of one ledger in one process share.
 
 mod certificate_cache;
+mod epoch_lease;
 mod quorum_rounds;
 
 use std::io::ErrorKind::{
@@ -26,6 +27,8 @@ use nuvale_types::{
 use parking_lot::{Mutex, RwLock};
 
 use self::certificate_cache::CertificateCache;
+pub(crate) use self::epoch_lease::ClockReading;
+use self::epoch_lease::EpochLease;
 use self::quorum_rounds::QuorumRounds;
 pub(crate) use self::quorum_rounds::Round;
 use crate::parallel::run_on_new_thread;
@@ -46,6 +49,7 @@ struct SharedState {
     epoch_file: Option<EpochFile>,
     health: ClusterHealth,
     quorum_rounds: QuorumRounds,
+    epoch_lease: EpochLease,
     verification_error_count: AtomicU64,
 }
 
@@ -101,6 +105,7 @@ impl Cluster {
                 has_last_save_failed: AtomicBool::default(),
             }),
             quorum_rounds: QuorumRounds::default(),
+            epoch_lease: EpochLease::default(),
             verification_error_count: AtomicU64::new(0),
         }))
     }
@@ -291,6 +296,10 @@ impl Cluster {
 
     pub(crate) fn get_quorum_rounds(&self) -> &QuorumRounds {
         &self.0.quorum_rounds
+    }
+
+    pub(crate) fn get_epoch_lease(&self) -> &EpochLease {
+        &self.0.epoch_lease
     }
 
     pub(crate) fn health(&self) -> &ClusterHealth {

@@ -38,7 +38,7 @@ pub(super) enum LookupLength {
 }
 
 impl Client {
-    /// The answer is that of `max_faulty + 1` nodes, of which one is honest. Its head may be outdated.
+    /// The answer is that of `max_faulty + 1` current voters, of which one is honest. Its head may be outdated.
     pub(super) async fn look_up_keys(
         &self,
         digests: impl Iterator<Item = KeyDigest>,

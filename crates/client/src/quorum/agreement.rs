@@ -1,17 +1,12 @@
 //! Honest nodes give equal answers about one prefix, so the client accepts the one that `max_faulty + 1` give.
 
-use std::time::Duration;
-
 use nuvale_types::{NodeId, Quorums};
 
 use crate::client::Node;
 use crate::{Client, Error, NodeError};
 
-/// After this long without agreement, the client looks for a newer epoch.
-const EPOCH_SEARCH_DELAY: Duration = Duration::from_secs(1);
-
 impl Client {
-    /// Returns the first answer that `max_faulty + 1` voting nodes have given.
+    /// Returns the first answer that `max_faulty + 1` current voters have given.
     pub(crate) async fn ask_until_agreement<
         T: PartialEq,
         Attempt: Future<Output = Result<T, NodeError>>,
@@ -32,23 +27,12 @@ impl Client {
         attempt: impl Fn(Node) -> Attempt,
     ) -> Result<T, Error> {
         loop {
-            let epoch = self.cluster().get_committee().epoch();
-            let has_epoch_ended = || self.cluster().get_committee().epoch() > epoch;
-            // These answers have no certificate, which would reveal that the known voters have changed.
-            let wait_for_new_epoch = async {
-                tokio::time::sleep(EPOCH_SEARCH_DELAY.min(self.0.options.timeout / 4)).await;
-                Box::pin(self.fetch_epochs_from_reachable_nodes()).await;
-                self.close_surplus_channels_later();
-                if !has_epoch_ended() {
-                    std::future::pending::<()>().await;
-                }
-            };
-            tokio::select! {
-                result = self.collect_equal_answers(get_required_count, &attempt) => match result {
-                    Err(error) if has_epoch_ended() && !matches!(error, Error::Fork(_)) => {}
-                    result => return result,
-                },
-                () = wait_for_new_epoch => {}
+            let committee = self.cluster().get_committee();
+            let answer = self.collect_equal_answers(get_required_count, &attempt);
+            match self.require_current_voters(&committee, answer).await {
+                Err(error @ Error::Fork(_)) => return Err(error),
+                Err(_) if self.cluster().get_committee().epoch() > committee.epoch() => {}
+                result => return result,
             }
         }
     }

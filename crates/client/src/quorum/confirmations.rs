@@ -40,9 +40,21 @@ impl Client {
         }
     }
 
-    /// Records answers until `max_faulty + 1` voting nodes have answered, so that one of them is honest.
-    /// `origin` has answered already.
+    /// Records answers until `max_faulty + 1` current voters have answered, so that one of them is honest.
+    /// `origin` has answered already. Fails if the voters have changed, which the client then knows.
     pub(crate) async fn collect_answers<T, Attempt: Future<Output = Result<T, NodeError>>>(
+        &self,
+        origin: Option<NodeId>,
+        attempt: impl Fn(Node) -> Attempt,
+        record_answer: impl FnMut(NodeId, T),
+    ) -> Result<(), Error> {
+        let committee = self.cluster().get_committee();
+        let answers = self.poll_known_voters(origin, attempt, record_answer);
+        self.require_current_voters(&committee, answers).await
+    }
+
+    /// Like [`Client::collect_answers`] in an epoch that may have ended, so none of the answers need be honest.
+    pub(crate) async fn poll_known_voters<T, Attempt: Future<Output = Result<T, NodeError>>>(
         &self,
         origin: Option<NodeId>,
         attempt: impl Fn(Node) -> Attempt,
@@ -91,7 +103,8 @@ impl Client {
         // A node that has failed is retried, and no longer counted on.
         let (mut awaited_nodes, mut agreeing_nodes) = (BTreeSet::new(), Vec::new());
         // The timeouts of unreachable nodes can end the wait just before those of nodes that state a cause.
-        let mut stated_errors = BTreeMap::new();
+        let (mut stated_errors, mut refusal_count) = (BTreeMap::new(), 0);
+        let max_faulty = self.cluster().get_committee().quorums().max_faulty;
         let mut timeout = Box::pin(tokio::time::sleep(CONFIRMATION_TIMEOUT));
         let transfer_deadline = read_time() + get_max_transfer_duration(self.0.options.timeout);
         while let missing_count @ 1.. = required_count - agreeing_nodes.len() {
@@ -114,6 +127,8 @@ impl Client {
                     match result.map(|answer| record_answer(node_id, answer)) {
                         Ok(node_ids) => agreeing_nodes = std::cmp::max_by_key(agreeing_nodes, node_ids, Vec::len),
                         Err(error @ Error::Fork(_)) => return Err(error),
+                        // A caller takes a refusal for a verdict, so the faulty nodes alone must not cause one.
+                        Err(Error::Refused { .. }) if refusal_count < max_faulty => refusal_count += 1,
                         Err(error) => last_error = select_error(last_error, error),
                     }
                 }

@@ -11,6 +11,7 @@ use nuvale_types::{Committee, NodeId, VerifiedCertificate};
 
 use crate::client::Node;
 use crate::clock::read_time;
+use crate::cluster::ClockReading;
 use crate::{Client, Error, NodeError};
 
 /// How long a voter may be silent on an existing connection before it is asked on a new one too.
@@ -115,7 +116,12 @@ impl Client {
                 Some(answer) = committed => Ok(answer),
             }
         };
-        self.ask_newest_voters(read_after_barrier, is_conclusive).await
+        let started_at = ClockReading::read_clocks();
+        let answers = self.ask_newest_voters(read_after_barrier, is_conclusive).await?;
+        if !answers.iter().any(is_conclusive) {
+            self.cluster().get_epoch_lease().record_confirmation(started_at);
+        }
+        Ok(answers)
     }
 
     async fn ask_newest_voters<T, Attempt: Future<Output = Result<T, NodeError>>>(

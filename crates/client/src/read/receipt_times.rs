@@ -90,8 +90,11 @@ impl Client {
             let _end_sender = end_sender;
             while is_in_use.swap(false, Ordering::Relaxed) {
                 let deadline = Instant::now() + MAX_CONFIRMATION_DURATION;
-                let request =
-                    client.collect_answers(Some(origin), Node::fetch_newest_certificate, |_, _| {});
+                let request = client.poll_known_voters(
+                    Some(origin),
+                    Node::fetch_newest_certificate,
+                    |_, _| {},
+                );
                 // An attempt that fails early leaves the next page to ask the nodes itself.
                 if timeout_at(deadline, request).await.is_ok() {
                     return;
@@ -154,7 +157,7 @@ impl Client {
                 }
             }
         };
-        let confirm = self.collect_answers(Some(origin), read, record_page);
+        let confirm = self.poll_known_voters(Some(origin), read, record_page);
         let mut pending_receiver = pending_ids.subscribe();
         let is_confirmed = tokio::select! {
             biased;

@@ -152,10 +152,11 @@ async fn forward_pages(
     };
     loop {
         let page = receiver.receive_complete_page(query).await?;
+        let wait_start = Instant::now();
+        client.confirm_current_epoch().await?;
         if client.cluster().get_committee().epoch() != committee.epoch() {
             return Err(End::NewEpoch);
         }
-        let wait_start = Instant::now();
         if sender.send(page).await.is_err() {
             return Ok(());
         }

@@ -297,5 +297,6 @@ async fn a_submission_above_a_lowered_limit_is_queried_and_not_resent() {
 async fn ready_nodes_confirm_the_entry_limit_to_a_client_that_reaches_no_quorum() {
     let mock = MockCluster::start().await;
     mock.close_genesis_listeners(2..4).await;
+    mock.set_all_behaviors(&Behavior::CommitOnRequest);
     mock.build_client().confirm_entry_limit(STREAM, 1).await.unwrap();
 }

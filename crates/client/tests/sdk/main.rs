@@ -12,6 +12,7 @@ mod keyed_model;
 mod linked_headers;
 mod mock;
 mod new_keys;
+mod outdated_epochs;
 mod page_limits;
 mod pinned_reads;
 mod read;

@@ -1,6 +1,7 @@
 //! A ledger that commits each submission at once, and the honest answers about it.
 
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use nuvale_api::{encode_hashes, proto};
@@ -47,6 +48,11 @@ impl MockLedger {
         let full_block = self.chain.commit_batches(batches).blocks[0].full_block.clone();
         let batches = full_block.batches.iter().map(|batch| batch.encoded().clone()).collect();
         self.blocks.push(proto::FullBlock { block: encode(&full_block.block).into(), batches });
+    }
+
+    pub fn commit_recent_block(&mut self) {
+        self.chain.timestamp_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        self.commit_block(Vec::new());
     }
 
     pub fn read_blocks(&self, request: proto::ReadBlocksRequest) -> proto::ReadBlocksResponse {

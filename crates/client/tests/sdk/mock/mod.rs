@@ -37,6 +37,8 @@ pub const STREAM: StreamKey = StreamKey { member_id: MemberId(0), stream_id: Str
 pub enum Behavior {
     Honest,
     Recovering,
+    /// Commits an empty block with the present time for each request that awaits a commit.
+    CommitOnRequest,
     /// Commits submissions and never answers them.
     WithholdReceipts,
     /// Commits a submission and ends the call.
@@ -87,6 +89,8 @@ pub enum Behavior {
     ClaimLength(u64),
     /// Serves this ledger, and ignores the size that the client requires.
     Serve(Arc<Mutex<MockLedger>>),
+    /// Like `Serve`, and hides every key, the entry at position 0 and its block time.
+    ServeWithOmissions(Arc<Mutex<MockLedger>>),
     /// Answers a read after 100 ms from the shortest prefix that it allows. The index is the prefix's size.
     ServeShortestPrefix(Arc<Vec<MockLedger>>),
     /// Has voted for the whole ledger and committed only this prefix, as during a leader change.

@@ -33,9 +33,15 @@ impl MockService {
     fn get_ledger(&self) -> Result<Arc<Mutex<MockLedger>>, Status> {
         match self.get_behavior() {
             Behavior::Recovering => Err(Status::unavailable("the node is recovering")),
-            Behavior::Serve(ledger) | Behavior::AwaitCommit(ledger) => Ok(ledger),
+            Behavior::Serve(ledger)
+            | Behavior::ServeWithOmissions(ledger)
+            | Behavior::AwaitCommit(ledger) => Ok(ledger),
             _ => Ok(self.0.ledger.clone()),
         }
+    }
+
+    fn has_omissions(&self) -> bool {
+        matches!(self.get_behavior(), Behavior::ServeWithOmissions(_))
     }
 
     fn limit_page_length(&self, max_count: &mut u64) {
@@ -167,6 +173,7 @@ impl Ledger for MockService {
         let behavior = self.get_behavior();
         for (position, leaf) in (from_position..=u64::MAX).zip(&mut response.leaves) {
             if matches!(behavior, Behavior::HideContent)
+                || position == 0 && self.has_omissions()
                 || matches!(&behavior, Behavior::HidePositions(all)
                     | Behavior::HidePositionsWithoutArchive(all)
                     | Behavior::HidePositionsWithDelay(all, _) if all.contains(&position))
@@ -253,6 +260,7 @@ impl Ledger for MockService {
         let behavior = self.get_behavior();
         let is_selected = |position, is_match: bool| {
             is_match != matches!(&behavior, Behavior::InvertSelection(it) if it.contains(&position))
+                && !(position == 0 && self.has_omissions())
         };
         Ok(Response::new(self.get_ledger()?.lock().select_entries(request, is_selected)))
     }
@@ -281,7 +289,9 @@ impl Ledger for MockService {
         let mut response = self.get_ledger()?.lock().find_keys(request);
         response.turn_request_id =
             turn_request_id.filter(|_| !matches!(self.get_behavior(), Behavior::HideKeys));
-        response.matches.retain(|_| !matches!(self.get_behavior(), Behavior::HideKeys));
+        response.matches.retain(|_| {
+            !matches!(self.get_behavior(), Behavior::HideKeys) && !self.has_omissions()
+        });
         Ok(Response::new(response))
     }
 
@@ -301,7 +311,8 @@ impl Ledger for MockService {
         &self,
         _: Request<GetBlockTimesRequest>,
     ) -> Answer<GetBlockTimesResponse> {
-        let timestamp_ms = matches!(self.get_behavior(), Behavior::Corrupt).into();
+        let timestamp_ms =
+            (matches!(self.get_behavior(), Behavior::Corrupt) || self.has_omissions()).into();
         let blocks = vec![BlockSpan { end_position: u64::MAX, timestamp_ms }];
         Ok(Response::new(GetBlockTimesResponse { blocks }))
     }
@@ -388,7 +399,12 @@ impl Ledger for MockService {
         Ok(Response::new(ReadHeadersResponse { headers: encode(&headers).into() }))
     }
 
-    async fn get_status(&self, _: Request<GetStatusRequest>) -> Answer<GetStatusResponse> {
+    async fn get_status(&self, request: Request<GetStatusRequest>) -> Answer<GetStatusResponse> {
+        if request.get_ref().awaits_commit
+            && matches!(self.get_behavior(), Behavior::CommitOnRequest)
+        {
+            self.0.ledger.lock().commit_recent_block();
+        }
         let is_ready = !matches!(self.get_behavior(), Behavior::Recovering);
         let cause = if is_ready { "" } else { "the node is recovering" }.to_owned();
         let ledger = self.0.ledger.lock();

@@ -1,0 +1,64 @@
+//! How recently the newest known epoch was the ledger's current one.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use nuvale_types::VerifiedCertificate;
+use parking_lot::Mutex;
+
+/// An epoch's `max_faulty` is assumed to bound its faulty nodes for this long after its end.
+const EPOCH_LEASE_DURATION: Duration = Duration::from_secs(1);
+
+/// A reading of both clocks. `Instant` stops while the machine is suspended, and `SystemTime` can step back.
+#[derive(Clone, Copy)]
+pub(crate) struct ClockReading(Instant, SystemTime);
+
+impl ClockReading {
+    pub fn read_clocks() -> Self {
+        Self(Instant::now(), SystemTime::now())
+    }
+
+    /// Whether `certificate` is dated within the lease's duration of this time, or between this time and now.
+    /// A date beyond that indicates a wrong clock, and proves nothing.
+    pub fn is_covered_by(self, certificate: &VerifiedCertificate) -> bool {
+        let times = self.1 - EPOCH_LEASE_DURATION..SystemTime::now() + EPOCH_LEASE_DURATION;
+        certificate.get_time().is_some_and(|time| times.contains(&SystemTime::from(time)))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct EpochLease {
+    /// The start of the last query in which a quorum had no newer epoch. It holds for later epochs too.
+    start: Mutex<Option<ClockReading>>,
+    /// Locked while a request of the process renews the lease.
+    pub renewal_lock: tokio::sync::Mutex<()>,
+}
+
+impl EpochLease {
+    pub fn record_confirmation(&self, started_at: ClockReading) {
+        let mut start = self.start.lock();
+        if start.is_none_or(|start| start.0 < started_at.0) {
+            *start = Some(started_at);
+        }
+    }
+
+    pub fn covers_time(&self, time: ClockReading) -> bool {
+        self.start.lock().is_some_and(|start| {
+            time.0 < start.0 + EPOCH_LEASE_DURATION && time.1 < start.1 + EPOCH_LEASE_DURATION
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lease_expires_on_either_clock() {
+        let (lease, start) = (EpochLease::default(), ClockReading::read_clocks());
+        assert!(!lease.covers_time(start));
+        lease.record_confirmation(start);
+        assert!(lease.covers_time(start));
+        assert!(!lease.covers_time(ClockReading(start.0 + EPOCH_LEASE_DURATION, start.1)));
+        assert!(!lease.covers_time(ClockReading(start.0, start.1 + EPOCH_LEASE_DURATION)));
+    }
+}

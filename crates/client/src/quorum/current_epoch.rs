@@ -1,0 +1,104 @@
+//! One of `max_faulty + 1` voters is honest only while their epoch lasts. Afterward the operators may have
+//! raised `max_faulty` or retired a stolen key. So their answers count once the epoch is known to be current.
+//!
+//! A recent certificate shows that, and a busy client has one without a request. On an idle ledger a quorum
+//! states that it has no newer epoch. `journal/current-epoch.md` has the alternatives.
+
+use std::time::Duration;
+
+use nuvale_api::proto::GetStatusRequest;
+use nuvale_types::Committee;
+
+use super::CONFIRMATION_TIMEOUT;
+use crate::client::Node;
+use crate::cluster::ClockReading;
+use crate::{Client, Error, NodeError};
+
+/// After this long without enough answers, the client looks for a newer epoch.
+const EPOCH_SEARCH_DELAY: Duration = Duration::from_secs(1);
+
+impl Client {
+    /// Returns the result of `answers`, which asks voters of `committee`, if those were the current voters when it
+    /// completed. Otherwise it fails, and the client knows a later epoch.
+    pub(super) async fn require_current_voters<T>(
+        &self,
+        committee: &Committee,
+        answers: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        // The answers have no certificate, which would reveal that the voters have moved.
+        let wait_for_new_voters = async {
+            tokio::time::sleep(EPOCH_SEARCH_DELAY.min(self.0.options.timeout / 4)).await;
+            Box::pin(self.fetch_epochs_from_reachable_nodes()).await;
+            self.close_surplus_channels_later();
+            if self.has_voters_of(committee) {
+                std::future::pending::<()>().await;
+            }
+        };
+        let answer = tokio::select! {
+            result = answers => result?,
+            () = wait_for_new_voters => return Err(Error::NoAgreement),
+        };
+        self.confirm_current_epoch().await?;
+        self.has_voters_of(committee).then_some(answer).ok_or(Error::NoAgreement)
+    }
+
+    /// Whether the newest known epoch has the voters and the `max_faulty` of `committee`.
+    fn has_voters_of(&self, committee: &Committee) -> bool {
+        let newest = self.cluster().get_committee();
+        newest.epoch() == committee.epoch()
+            || newest.quorums() == committee.quorums()
+                && newest.configuration().nodes == committee.configuration().nodes
+    }
+
+    /// Afterward the client knows every epoch that started more than a lease's duration before the call.
+    pub(crate) async fn confirm_current_epoch(&self) -> Result<(), Error> {
+        let (lease, time) = (self.cluster().get_epoch_lease(), ClockReading::read_clocks());
+        let is_confirmed = || {
+            lease.covers_time(time)
+                || self
+                    .get_trusted_checkpoint()
+                    .certificate
+                    .is_some_and(|it| time.is_covered_by(&it))
+        };
+        if is_confirmed() {
+            return Ok(());
+        }
+        // The holder may be stalled, or have a revoked key.
+        let _guard = tokio::time::timeout(CONFIRMATION_TIMEOUT, lease.renewal_lock.lock()).await;
+        match is_confirmed() {
+            true => Ok(()),
+            false => Box::pin(self.renew_epoch_lease(time)).await,
+        }
+    }
+
+    async fn renew_epoch_lease(&self, time: ClockReading) -> Result<(), Error> {
+        let started_at = ClockReading::read_clocks();
+        // A recovering node sends epoch proofs, but no certificate.
+        let fetch_recent_certificate = |node: Node| async move {
+            let is_recent = time.is_covered_by(&node.clone().fetch_newest_certificate().await?);
+            if !is_recent {
+                node.fetch_epochs().await?;
+            }
+            Ok(is_recent)
+        };
+        // For a client that reaches no quorum of an idle ledger.
+        let request_commit = |node: Node| async move {
+            node.clone().get_status(GetStatusRequest { awaits_commit: true }).await?;
+            let error = || NodeError::Unavailable("it has no recent certificate".into());
+            fetch_recent_certificate(node).await?.then_some(()).ok_or_else(error)
+        };
+        let wait_for_commit = async {
+            tokio::time::sleep(CONFIRMATION_TIMEOUT).await;
+            Box::pin(self.retry(request_commit)).await
+        };
+        tokio::select! {
+            answers = self.collect_quorum_answers(fetch_recent_certificate, |it| *it) => {
+                if !answers?.contains(&true) {
+                    self.cluster().get_epoch_lease().record_confirmation(started_at);
+                }
+            }
+            Ok(()) = wait_for_commit => {}
+        }
+        Ok(())
+    }
+}
