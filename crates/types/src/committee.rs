@@ -241,6 +241,17 @@ impl Committee {
         Ok(&self.configuration.members[self.get_member_index(member_id)?])
     }
 
+    /// A member of this epoch that `later` lacks.
+    pub fn find_removed_member(&self, later: &Self) -> Option<MemberId> {
+        let (member_ids, later_ids) =
+            (&self.get_clients().member_ids, &later.get_clients().member_ids);
+        // Every open call of a node compares each epoch, and most keep all members.
+        if member_ids == later_ids {
+            return None;
+        }
+        member_ids.iter().copied().find(|id| later_ids.binary_search(id).is_err())
+    }
+
     /// The key that signs the member's submissions, and during a rotation the other one.
     pub fn get_signing_keys(
         &self,

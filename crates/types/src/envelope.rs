@@ -7,7 +7,9 @@ use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::encoding::define_byte_string;
-use crate::{Digest, Entry, EpochChain, MemberId, Position, StreamId, VerifyError};
+use crate::{
+    Committee, Digest, Entry, EpochChain, LedgerId, MemberId, Position, StreamId, VerifyError,
+};
 
 /// The most recipients of one entry.
 pub const MAX_RECIPIENTS: usize = 4;
@@ -28,6 +30,16 @@ define_byte_string! {
 define_byte_string! {
     /// Identifies one member's idempotency key in a lookup.
     KeyDigest(16)
+}
+
+impl EnvelopeMarker {
+    fn from_ledger_id(ledger_id: LedgerId) -> Self {
+        let mut marker = Self::ZERO;
+        let (prefix, suffix) = marker.0.split_at_mut(ENVELOPE_PREFIX.len());
+        prefix.copy_from_slice(ENVELOPE_PREFIX);
+        suffix.copy_from_slice(&ledger_id.0[..suffix.len()]);
+        marker
+    }
 }
 
 impl KeyDigest {
@@ -220,10 +232,7 @@ pub struct EnvelopeFormat {
 
 impl EpochChain {
     pub fn get_envelope_format(&self) -> EnvelopeFormat {
-        let mut marker = EnvelopeMarker::ZERO;
-        let (prefix, suffix) = marker.0.split_at_mut(ENVELOPE_PREFIX.len());
-        prefix.copy_from_slice(ENVELOPE_PREFIX);
-        suffix.copy_from_slice(&self.ledger_id().0[..suffix.len()]);
+        let marker = EnvelopeMarker::from_ledger_id(self.ledger_id());
         // Versions never decrease. The proof at an index ends the epoch with that number.
         let epoch = self
             .proofs()
@@ -234,6 +243,17 @@ impl EpochChain {
             false => u64::MAX,
         };
         EnvelopeFormat { marker, start }
+    }
+}
+
+impl Committee {
+    /// The fields of `stored`, if an entry with these bytes would have an envelope in this epoch.
+    pub fn parse_envelope<'bytes>(&self, stored: &'bytes [u8]) -> Option<EnvelopeFields<'bytes>> {
+        if !stored.starts_with(ENVELOPE_PREFIX) || !self.format_version().has_envelopes() {
+            return None;
+        }
+        let marker = EnvelopeMarker::from_ledger_id(self.ledger_id());
+        Some(EnvelopeFormat { marker, start: 0 }.parse_entry(Position(0), stored)?.0)
     }
 }
 

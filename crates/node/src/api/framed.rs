@@ -189,7 +189,7 @@ pub async fn serve_framed_append(
         proven_size,
         first_response,
         first_submissions,
-        limit_decrease,
+        rule_change,
     } = match started.await {
         Ok(started) => started,
         Err(status) => {
@@ -221,7 +221,7 @@ pub async fn serve_framed_append(
     });
     let outcome = tokio::select! {
         outcome = call.write_deferred_replies(call_id, replies) => outcome,
-        status = limit_decrease => Err(status),
+        status = rule_change => Err(status),
     };
     drop(open_call);
     call.intake.send_message(IntakeMessage::RemoveCall(call_id));
