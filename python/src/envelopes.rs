@@ -36,7 +36,10 @@ pub async fn append_keyed_entries(
 ) -> Vec<Result<KeyedEntry, AppendError>> {
     let writer = match writer.get_or_try_init(|| client.open_keyed_writer()).await {
         Ok(writer) => writer,
-        Err(error) => return vec![Err(Rejection::NotSent(error).into()); entries.len()],
+        Err(error) => {
+            let error = AppendError::from_possible_repeat(Rejection::NotSent(error));
+            return vec![Err(error); entries.len()];
+        }
     };
     let mut outcomes = Vec::with_capacity(entries.len());
     for (envelope, payload) in entries {

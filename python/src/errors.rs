@@ -40,6 +40,7 @@ pub fn convert_error(error: Error) -> PyErr {
     match error {
         Error::Timeout { .. }
         | Error::KeyedTimeout(_)
+        | Error::RefusedAfterSending(_)
         | Error::NoAgreement
         | Error::Signer(_)
         | Error::UnconfirmedRepeat(_)

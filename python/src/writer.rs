@@ -140,7 +140,7 @@ fn build_outcome(
     result: Result<CommittedEntry, AppendError>,
     rejection: Option<Rejection>,
 ) -> Outcome {
-    let result = result.map_err(|error| rejection.map_or(error, Into::into));
+    let result = result.map_err(|error| rejection.map_or(error, AppendError::from_possible_repeat));
     result.map(|entry| KeyedEntry { entry, is_repeat: false })
 }
 

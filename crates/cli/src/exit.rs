@@ -95,6 +95,7 @@ fn get_client_exit_code(error: &ClientError) -> u8 {
         ClientError::NoAgreement
         | ClientError::Signer(_)
         | ClientError::KeyedTimeout(_)
+        | ClientError::RefusedAfterSending(_)
         | ClientError::UnconfirmedRepeat(_)
         | ClientError::UnconfirmedFirstSequence
         | ClientError::TooFewStatuses { .. }

@@ -9,8 +9,8 @@ impl Client {
     /// Returns the stored bytes of an entry, for a writer with [`crate::StreamOptions::accepts_envelopes`].
     /// With an empty `envelope`, they are `payload`, unless that starts with the ledger's marker.
     ///
-    /// It sends a request only before it refuses a recipient, or a ledger without envelopes. An envelope
-    /// with an idempotency key needs a [`crate::KeyedWriter`].
+    /// It sends a request only before it refuses a ledger without envelopes. The writer checks the recipients,
+    /// because a repeat may name a revoked one. An envelope with an idempotency key needs a [`crate::KeyedWriter`].
     pub async fn encode_entry(
         &self,
         envelope: &Envelope,
@@ -44,31 +44,13 @@ impl Client {
         if payload.is_empty() {
             return Err(Rejection::Empty);
         }
-        let encode_unchecked =
-            || self.cluster().get_envelope_format().encode_entry(envelope, payload);
-        let encode = || {
-            let stored = encode_unchecked()?;
-            let committee = self.cluster().get_committee();
-            match envelope.recipients.iter().find(|id| committee.get_member(**id).is_err()) {
-                Some(id) => Err(EnvelopeError::UnknownRecipient(*id)),
-                None => Ok(stored),
-            }
-        };
-        match encode() {
-            Err(EnvelopeError::Inactive | EnvelopeError::UnknownRecipient(_)) => {
-                let search = Box::pin(self.fetch_epochs_until(|| encode().is_ok()));
-                search.await.map_err(Rejection::NotSent)?;
-                let result = encode();
-                // The outcome of a committed key is a repeat or a conflict, even if a recipient is revoked.
-                if let Err(EnvelopeError::UnknownRecipient(_)) = result
-                    && let Some(key) = &envelope.idempotency_key
-                    && Box::pin(self.is_key_committed(key)).await.map_err(Rejection::NotSent)?
-                {
-                    return Ok(encode_unchecked()?);
-                }
-                Ok(result?)
-            }
-            result => Ok(result?),
+        let get_format = || self.cluster().get_envelope_format();
+        let mut format = get_format();
+        if format.find_start().is_none() {
+            let search = Box::pin(self.fetch_epochs_until(|| get_format().find_start().is_some()));
+            search.await.map_err(Rejection::NotSent)?;
+            format = get_format();
         }
+        Ok(format.encode_entry(envelope, payload)?)
     }
 }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_flow::{Failure, Refusal, RefusalReason};
-use nuvale_types::{BlockTime, EnvelopeError, Epoch, MemberId, NodeId, Position, VerifyError};
+use nuvale_types::{
+    BlockTime, EnvelopeError, Epoch, MemberId, NodeId, Position, VerifyError, Violation,
+};
 use tonic::{Code, Status};
 
 use crate::{Fork, SignerError};
@@ -161,6 +163,9 @@ pub enum Error {
     InvalidEnvelope(#[from] EnvelopeError),
     #[error("no result within {0:?}: append the entry again with the same idempotency key")]
     KeyedTimeout(Duration),
+    /// The epoch changed while a keyed entry was in flight. A repeat gets a receipt or a rejection.
+    #[error("the entry was sent before the configuration changed, and now {0}")]
+    RefusedAfterSending(String),
     #[error("no max_faulty + 1 nodes gave the same answer")]
     NoAgreement,
     #[error("the runtime shut down")]
@@ -173,13 +178,39 @@ pub enum Error {
 /// Why an entry has no receipt.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum AppendError {
-    /// This writer has not appended the entry and never will. If the append repeats one whose
-    /// outcome was unknown, that earlier one may still be committed.
+    /// This writer has not appended the entry and never will. A rejection for the entry's length or recipients also
+    /// shows that its key or sequence number is not committed. After any other, an earlier append may be.
     #[error("rejected: {0}")]
     Rejected(Rejection),
     /// The entry has left the client, or may repeat one that has. It may be committed, now or later, at most once.
     #[error("outcome unknown: {0}")]
     Unknown(Error),
+}
+
+impl AppendError {
+    /// The outcome of an unsent entry with a key or a sequence number, which an earlier append may have committed.
+    /// It is unknown if the ledger was out of reach. A refused key and a failed signer are rejections.
+    pub fn from_possible_repeat(rejection: Rejection) -> Self {
+        match rejection {
+            Rejection::NotSent(
+                cause @ (Error::Timeout { .. }
+                | Error::KeyedTimeout(_)
+                | Error::NoAgreement
+                | Error::Shutdown
+                | Error::Fork(_)),
+            ) => Self::Unknown(cause),
+            rejection => Self::Rejected(rejection),
+        }
+    }
+}
+
+impl From<Violation> for Rejection {
+    fn from(violation: Violation) -> Self {
+        match violation {
+            Violation::TooLarge { length, limit } => Self::TooLarge { length, limit },
+            Violation::UnknownRecipient(id) => EnvelopeError::UnknownRecipient(id).into(),
+        }
+    }
 }
 
 impl From<Rejection> for AppendError {

@@ -19,6 +19,7 @@
 //! [`Error::Shutdown`].
 
 mod administration;
+mod admission;
 mod checkpoints;
 mod client;
 mod clock;
@@ -36,6 +37,7 @@ mod entry_limits;
 mod envelopes;
 mod error;
 mod evidence;
+mod input_check;
 mod keyed;
 mod line_formatter;
 mod line_reader;
@@ -52,6 +54,7 @@ mod writer;
 pub use self::administration::{
     BlockPage, ChallengeAnswer, NodeReport, NodeState, NodeStatus, find_newest_status,
 };
+pub use self::admission::EntryIdentity;
 pub use self::checkpoints::{Fork, TrustedCheckpoint};
 pub use self::client::{Client, ClientOptions};
 pub use self::cluster::Cluster;
@@ -62,9 +65,9 @@ pub use self::documents::{
     ListPart, ListWriter, MAX_DOCUMENT_BYTES, Omissions, ProvedFact, Verdict, VerdictTally,
     format_statement_line, read_document_group, verify_cutoff, verify_lines, verify_receipt,
 };
-pub use self::entry_limits::EntryLimits;
 pub use self::error::{AppendError, Error, NodeError, Rejection};
 pub use self::evidence::EvidenceReader;
+pub use self::input_check::{InputCheck, InputError};
 pub use self::keyed::{KeyedEntry, KeyedRecord, KeyedWriter, PendingKeyedAppend};
 pub use self::line_formatter::{
     format_dated_receipts, format_evidence_line, format_line, format_receipts,

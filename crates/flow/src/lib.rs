@@ -35,8 +35,9 @@ pub use request::{Request, RequestAction, RequestError, RequestOptions, Target};
 pub use router::Router;
 pub use timeouts::{MIN_PROBE_TIMEOUT, get_max_transfer_duration};
 pub use writer::{
-    Backlog, EntryError, ProvedEntry, QueueLimit, QueuedEntry, Response, SaltSource, Sealer,
-    StreamQuery, Transmission, Writer, WriterAction, WriterOptions, get_queue_cost,
+    Backlog, EntryError, InadmissibleEntry, ProvedEntry, QueueLimit, QueuedEntry, Response,
+    SaltSource, Sealer, StreamQuery, Transmission, Writer, WriterAction, WriterOptions,
+    get_queue_cost,
 };
 
 /// The time since an origin that the driver chooses.

@@ -1,10 +1,10 @@
-//! Checks a request's entries against the current `max_entry_bytes`, before any of them is sent.
+//! Checks a request's entries against the current `max_entry_bytes` and members, before any of them is sent.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nuvale_client::{Client, EntryLimits, StreamId, StreamKey};
+use nuvale_client::{Client, EntryIdentity, InputCheck, StreamId, StreamKey};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -56,44 +56,28 @@ impl EntryLimit {
         first_sequence: u64,
         payloads: &[Bytes],
     ) -> Result<(), ApiError> {
-        let get_limits = || self.client.cluster().get_entry_limits(0);
-        let is_valid = || Self::check_known_limit(payloads, get_limits()).is_ok();
-        let refresh = async {
+        let check = async {
             let now = Instant::now();
             let stream = StreamKey { member_id: self.client.get_member_id().await?, stream_id };
-            if is_valid() && payloads.len() == 1 && now >= *self.next_refresh_time.lock() {
+            if payloads.len() > 1 {
+                let last_sequence = first_sequence.saturating_add(payloads.len() as u64 - 1);
+                self.client.confirm_entry_limit(stream, last_sequence).await?;
+            } else if now >= *self.next_refresh_time.lock() {
                 self.refresh_limit().await;
                 *self.next_refresh_time.lock() = now + MAX_REFRESH_AGE;
             }
-            self.client.fetch_epochs_until(is_valid).await?;
-            if is_valid() && payloads.len() > 1 {
-                let last_sequence = first_sequence.saturating_add(payloads.len() as u64 - 1);
-                self.client.confirm_entry_limit(stream, last_sequence).await?;
+            let identity = EntryIdentity::Sequence { stream, first_sequence };
+            let mut check = InputCheck::new(&self.client, identity);
+            for (index, stored) in (0..).zip(payloads) {
+                check.push_stored_entry(index, stored.clone()).await?;
             }
-            let limits = get_limits();
-            if Self::check_known_limit(payloads, limits).is_ok() {
-                return Ok(limits);
-            }
-            self.client.fetch_entry_limits(stream, first_sequence).await
+            Ok(check.decide_entries().await?)
         };
-        let limits = timeout(self.timeout, refresh).await.map_err(|_| {
+        timeout(self.timeout, check).await.map_err(|_| {
             ErrorCode::Unavailable.with_message(format_args!(
-                "no quorum has confirmed max_entry_bytes within {:?}",
+                "no quorum has confirmed max_entry_bytes and the members within {:?}",
                 self.timeout
             ))
-        })??;
-        Self::check_known_limit(payloads, limits)
-    }
-
-    fn check_known_limit(payloads: &[Bytes], limits: EntryLimits) -> Result<(), ApiError> {
-        match (0..payloads.len()).find(|&index| payloads[index].len() > limits.get_max_bytes(index))
-        {
-            Some(index) => Err(ErrorCode::TooLarge.with_message(format_args!(
-                "the entry at index {index} has {} bytes, above max_entry_bytes = {}",
-                payloads[index].len(),
-                limits.get_max_bytes(index)
-            ))),
-            None => Ok(()),
-        }
+        })?
     }
 }

@@ -7,7 +7,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::response::{AppendHeaders, IntoResponse, Response};
-use nuvale_client::{AppendError, Error, Rejection};
+use nuvale_client::{AppendError, Error, InputError, Rejection};
 use serde::Serialize;
 
 use crate::responses::JsonLine;
@@ -139,6 +139,7 @@ impl From<Error> for ApiError {
             | Error::TooFewStatuses { .. }
             | Error::UnconfirmedChange(_)
             | Error::KeyedTimeout(_)
+            | Error::RefusedAfterSending(_)
             | Error::NoAgreement
             | Error::Signer(_)
             | Error::UnconfirmedRepeat(_)
@@ -157,6 +158,19 @@ impl From<AppendError> for ApiError {
                 cause.into()
             }
             AppendError::Unknown(cause) => ErrorCode::CommitTimeout.with_message(cause),
+        }
+    }
+}
+
+impl From<InputError> for ApiError {
+    fn from(InputError { index, error }: InputError) -> Self {
+        match error {
+            AppendError::Rejected(Rejection::TooLarge { length, limit }) => ErrorCode::TooLarge
+                .with_message(format_args!(
+                    "the entry at index {index} has {length} bytes, above max_entry_bytes = {limit}"
+                )),
+            AppendError::Rejected(rejection) => rejection.into(),
+            AppendError::Unknown(cause) => cause.into(),
         }
     }
 }

@@ -7,7 +7,8 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use nuvale_client::{
-    Envelope, KeyedEntry, KeyedRecord, LineReader, ListPart, ListWriter, Rejection, format_receipts,
+    EntryIdentity, Envelope, InputCheck, KeyedEntry, KeyedRecord, LineReader, ListPart, ListWriter,
+    format_receipts,
 };
 use nuvale_types::envelope::KEYED_STREAM_ID;
 
@@ -93,16 +94,13 @@ async fn parse_entries(
     check_entry_count(entries.len())?;
     reservation.add_units(entries.len() * ENTRY_OVERHEAD_BYTES).await?;
     // A single entry gets the same checks from the writer.
-    for (envelope, payload) in entries.iter().filter(|_| entries.len() > 1) {
-        let length = gateway.client.check_envelope(envelope).await? + payload.len();
-        // A repeat may exceed a lowered limit.
-        let get_limit = || gateway.client.cluster().get_entry_limits(1).get_max_bytes(0);
-        if length > gateway.client.cluster().get_max_entry_bytes() {
-            gateway.client.fetch_epochs_until(|| length <= get_limit()).await?;
-            if length > get_limit() {
-                return Err(Rejection::TooLarge { length, limit: get_limit() }.into());
-            }
+    if entries.len() > 1 {
+        gateway.client.confirm_epochs().await?;
+        let mut check = InputCheck::new(&gateway.client, EntryIdentity::Key);
+        for (index, (envelope, payload)) in (0..).zip(&entries) {
+            check.push_entry(index, envelope, payload.clone()).await?;
         }
+        check.decide_entries().await?;
     }
     Ok((entries, reservation))
 }

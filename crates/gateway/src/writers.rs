@@ -162,10 +162,7 @@ impl Writers {
                 }
             };
             let mut slot = stream.writer.lock().await;
-            // Only a repeat may exceed the limit, and an open writer may not know that it is committed.
-            let max_entry_bytes = self.client.cluster().get_max_entry_bytes();
-            let may_reuse = payloads.iter().all(|payload| payload.len() <= max_entry_bytes);
-            if !reuse_or_drain_writer(slot.as_ref(), first_sequence, may_reuse).await {
+            if !reuse_or_drain_writer(slot.as_ref(), first_sequence).await {
                 let writer = match opened {
                     Some(writer) => Ok(writer),
                     None => self.open_writer(stream_id, first_sequence).await,
@@ -234,14 +231,11 @@ impl Stream {
     }
 }
 
-/// Returns true if `may_reuse` and the next entry of `open` gets `sequence`. Otherwise it waits for the
+/// Returns true if the next entry of `open` gets `sequence`. Otherwise it waits for the
 /// requests in flight, so that the writer can be replaced.
-async fn reuse_or_drain_writer(open: Option<&OpenWriter>, sequence: u64, may_reuse: bool) -> bool {
+async fn reuse_or_drain_writer(open: Option<&OpenWriter>, sequence: u64) -> bool {
     let Some(open) = open else { return false };
-    if may_reuse
-        && open.next_sequence == sequence
-        && !open.has_failed.read().await.load(Ordering::Relaxed)
-    {
+    if open.next_sequence == sequence && !open.has_failed.read().await.load(Ordering::Relaxed) {
         return true;
     }
     drop(open.has_failed.write().await);

@@ -45,6 +45,8 @@ struct SharedState {
     certificates: RwLock<Arc<CertificateCache>>,
     /// Of the newest epoch. Each append reads it, and would contend for the lock of `certificates`.
     max_entry_bytes: AtomicU32,
+    /// The newest one, for the same reason.
+    epoch: AtomicU64,
     epoch_verification: tokio::sync::Mutex<()>,
     epoch_file: Option<EpochFile>,
     health: ClusterHealth,
@@ -95,6 +97,7 @@ impl Cluster {
         Self(Arc::new(SharedState {
             health: ClusterHealth::new(epochs.current().clone()),
             max_entry_bytes: epochs.current().configuration().limits.max_entry_bytes.into(),
+            epoch: epochs.current().epoch().0.into(),
             certificates: RwLock::new(Arc::new(CertificateCache::new(epochs))),
             epoch_verification: tokio::sync::Mutex::default(),
             epoch_file: epoch_file.map(|path| EpochFile {
@@ -134,6 +137,10 @@ impl Cluster {
         self.0.max_entry_bytes.load(Ordering::Relaxed) as usize
     }
 
+    pub(crate) fn get_newest_epoch(&self) -> Epoch {
+        Epoch(self.0.epoch.load(Ordering::Relaxed))
+    }
+
     /// Verifies `proof` and adds the epoch that it starts, unless that epoch is known. Blocks on the
     /// disk to save it in the epoch file.
     pub fn add_epoch_proof(&self, proof: Arc<EpochProof>) -> Result<(), VerifyError> {
@@ -158,6 +165,7 @@ impl Cluster {
         if get_extent(&epochs) > get_extent(&certificates.epochs) {
             let limits = &epochs.current().configuration().limits;
             self.0.max_entry_bytes.store(limits.max_entry_bytes, Ordering::Relaxed);
+            self.0.epoch.store(epochs.current().epoch().0, Ordering::Relaxed);
             *certificates = Arc::new(CertificateCache::new(epochs));
         }
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use nuvale_api::proto;
 use nuvale_flow::limits::{BACKGROUND_TIMEOUT, CATCH_UP_WAIT};
 use nuvale_types::encoding::decode;
-use nuvale_types::envelope::{KEYED_STREAM_ID, KeyDigest};
+use nuvale_types::envelope::{KEYED_STREAM_ID, KeyDigest, MAX_LOOKUP_KEYS};
 use nuvale_types::{StreamHead, StreamKey};
 use parking_lot::Mutex;
 
@@ -92,13 +92,36 @@ impl Client {
         }
     }
 
-    /// True for every `key` of this member that was acknowledged before the call, within the retention period.
-    pub(crate) async fn is_key_committed(&self, key: &str) -> Result<bool, Error> {
+    /// Whether this member has committed each of `keys`. That is true for every key that was acknowledged before
+    /// the call, within the retention period.
+    pub async fn find_committed_keys(
+        &self,
+        keys: impl IntoIterator<Item = String>,
+    ) -> Result<Vec<bool>, Error> {
         let member_id = self.get_member_id().await?;
-        let stream = StreamKey { member_id, stream_id: KEYED_STREAM_ID };
+        let digests =
+            Vec::from_iter(keys.into_iter().map(|key| KeyDigest::compute(member_id, &key)));
+        Ok(self.find_key_sequences(&digests).await?.iter().map(Option::is_some).collect())
+    }
+
+    /// Like [`Client::find_committed_keys`], and returns the sequence numbers.
+    pub(crate) async fn find_key_sequences(
+        &self,
+        digests: &[KeyDigest],
+    ) -> Result<Vec<Option<u64>>, Error> {
+        let stream =
+            StreamKey { member_id: self.get_member_id().await?, stream_id: KEYED_STREAM_ID };
         let length = LookupLength::Exactly(self.find_stream_length(stream).await?);
-        let digests = std::iter::once(KeyDigest::compute(member_id, key));
-        Ok(!self.look_up_keys(digests, length).await?.answer.matches.is_empty())
+        let mut sequences = vec![None; digests.len()];
+        for (digests, sequences) in
+            digests.chunks(MAX_LOOKUP_KEYS).zip(sequences.chunks_mut(MAX_LOOKUP_KEYS))
+        {
+            for found in self.look_up_keys(digests.iter().copied(), length).await?.answer.matches {
+                *sequences.get_mut(found.key_index as usize).ok_or(Error::NoAgreement)? =
+                    Some(found.sequence);
+            }
+        }
+        Ok(sequences)
     }
 
     /// Returns once one node says that the keyed stream is longer than `length`, or after `wait`.

@@ -88,7 +88,7 @@ impl KeyedWriter {
     ) -> PendingKeyedAppend {
         match self.encode_entry(envelope, payload).await {
             Ok((digest, stored)) => self.queue_entry(digest, stored).await,
-            Err(rejection) => ready(Err(rejection.into())).boxed(),
+            Err(rejection) => ready(Err(AppendError::from_possible_repeat(rejection))).boxed(),
         }
     }
 

@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::timeout_at;
 
 use crate::clock::{convert_to_instant, read_time};
-use crate::{AppendError, Client, CommittedEntry, Error, NodeError, Rejection};
+use crate::{AppendError, Client, CommittedEntry, Error, Rejection};
 
 /// The committed entry with an idempotency key.
 #[derive(Clone, Debug)]
@@ -22,7 +22,7 @@ pub struct KeyedEntry {
 
 type Outcome = Result<KeyedEntry, AppendError>;
 
-/// Why the last round has sent nothing. It is the cause of a waiting entry's timeout.
+/// Why the last round has sent nothing. It explains a waiting entry's timeout, and is no verdict on that entry.
 pub(super) type RoundFailure = Arc<Mutex<Option<Error>>>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,12 +36,18 @@ pub(super) enum Stage {
     Expired,
 }
 
+struct Progress {
+    stage: Stage,
+    /// Whether the writer has given up a submission with the entry, which may still commit.
+    has_abandoned_submission: bool,
+}
+
 pub(super) struct KeyedRequest {
     pub digest: KeyDigest,
     /// With the envelope.
     pub stored: Bytes,
     pub deadline: Timestamp,
-    stage: Arc<Mutex<Stage>>,
+    progress: Arc<Mutex<Progress>>,
     /// `None` if the entry has expired unsent.
     reply: oneshot::Sender<Option<Outcome>>,
     _permit: OwnedSemaphorePermit,
@@ -56,13 +62,15 @@ impl KeyedRequest {
         _permit: OwnedSemaphorePermit,
     ) -> (Self, impl Future<Output = Outcome>) {
         let (timeout, (reply, mut receiver)) = (client.0.options.timeout, oneshot::channel());
-        let (deadline, stage) = (read_time() + timeout, Arc::new(Mutex::new(Stage::Waiting)));
-        let request = Self { digest, stored, deadline, stage: stage.clone(), reply, _permit };
+        let deadline = read_time() + timeout;
+        let progress = Progress { stage: Stage::Waiting, has_abandoned_submission: false };
+        let progress = Arc::new(Mutex::new(progress));
+        let request = Self { digest, stored, deadline, progress: progress.clone(), reply, _permit };
         let wait_for_outcome = async move {
             let received = match timeout_at(convert_to_instant(deadline), &mut receiver).await {
                 Ok(received) => received,
                 Err(_) => {
-                    let last_stage = std::mem::replace(&mut *stage.lock(), Stage::Expired);
+                    let last_stage = std::mem::replace(&mut progress.lock().stage, Stage::Expired);
                     match last_stage {
                         Stage::Appending => receiver.await,
                         Stage::Repeating => {
@@ -72,21 +80,34 @@ impl KeyedRequest {
                     }
                 }
             };
-            received.or(Err(AppendError::Unknown(Error::Shutdown)))?.unwrap_or_else(|| {
-                let cause = client.0.key.find_failure().map(Error::Signer);
-                let cause = cause.or_else(|| round_failure.lock().clone());
-                Err(convert_unsent_error(cause.unwrap_or(Error::KeyedTimeout(timeout))))
-            })
+            let outcome =
+                received.or(Err(AppendError::Unknown(Error::Shutdown)))?.unwrap_or_else(|| {
+                    let cause =
+                        || round_failure.lock().clone().unwrap_or(Error::KeyedTimeout(timeout));
+                    Err(match client.0.key.find_failure() {
+                        Some(error) => Rejection::NotSent(error.into()).into(),
+                        None => AppendError::Unknown(cause()),
+                    })
+                });
+            match outcome {
+                Err(AppendError::Rejected(rejection))
+                    if progress.lock().has_abandoned_submission
+                        && !matches!(rejection, Rejection::KeyConflict { .. }) =>
+                {
+                    Err(AppendError::Unknown(Error::RefusedAfterSending(rejection.to_string())))
+                }
+                outcome => outcome,
+            }
         };
         (request, wait_for_outcome)
     }
 
     /// Ends the request if its deadline has passed.
     pub fn enter_stage(self, next_stage: Stage, now: Timestamp) -> Option<Self> {
-        let mut stage = self.stage.lock();
-        let has_expired = *stage == Stage::Expired || now >= self.deadline;
-        *stage = if has_expired { Stage::Expired } else { next_stage };
-        drop(stage);
+        let mut progress = self.progress.lock();
+        let has_expired = progress.stage == Stage::Expired || now >= self.deadline;
+        progress.stage = if has_expired { Stage::Expired } else { next_stage };
+        drop(progress);
         if has_expired {
             self.reply.send(None).ok();
             return None;
@@ -94,22 +115,11 @@ impl KeyedRequest {
         Some(self)
     }
 
+    pub fn record_abandoned_submission(&self) {
+        self.progress.lock().has_abandoned_submission = true;
+    }
+
     pub fn send_outcome(self, outcome: Outcome) {
         self.reply.send(Some(outcome)).ok();
     }
-}
-
-/// An earlier append of the key may be committed, so a cause that a retry may remove leaves the outcome unknown.
-/// A signer's failure is a rejection, as on any stream.
-pub(super) fn convert_unsent_error(error: Error) -> AppendError {
-    match &error {
-        Error::Timeout { cause, .. } if matches!(**cause, NodeError::Refused(_)) => {}
-        Error::Refused { .. }
-        | Error::UnknownKey
-        | Error::ReadOnlyKey
-        | Error::TooManyStreams { .. }
-        | Error::Signer(_) => {}
-        _ => return AppendError::Unknown(error),
-    }
-    Rejection::NotSent(error).into()
 }

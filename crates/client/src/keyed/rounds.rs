@@ -14,10 +14,14 @@ use super::lookup::{Lookup, LookupLength};
 use super::pipeline::Pipeline;
 use super::recent_keys::RecentKeys;
 use super::repeats::resolve_repeats;
-use super::request::{KeyedEntry, KeyedRequest, RoundFailure, Stage, convert_unsent_error};
+use super::request::{KeyedEntry, KeyedRequest, RoundFailure, Stage};
 use super::turns::{MAX_YIELD_DURATION, Turns};
+use crate::admission::AdmissionVerdict;
 use crate::clock::read_time;
-use crate::{AppendError, Client, CommittedEntry, Error, Rejection, StreamOptions, StreamWriter};
+use crate::{
+    AppendError, Client, CommittedEntry, EntryIdentity, Error, Rejection, StreamOptions,
+    StreamWriter,
+};
 
 /// While rounds are in flight, the next starts after at most this long. Each costs `max_faulty + 1` requests.
 const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(24);
@@ -220,6 +224,7 @@ impl Rounds {
             Ok(lookup) => lookup,
             Err(error) => return self.fail_requests(round, &error),
         };
+        *self.failure.lock() = None;
         self.turns.record_turn_requests(&lookup.turn_request_ids);
         let head = own_start.is_none().then_some(lookup.answer.head);
         let own_end = self.known_length.map(|length| length + self.pipeline.count_entries());
@@ -268,21 +273,13 @@ impl Rounds {
     fn fail_requests(&self, requests: impl IntoIterator<Item = KeyedRequest>, error: &Error) {
         *self.failure.lock() = Some(error.clone());
         for request in requests {
-            request.send_outcome(Err(convert_unsent_error(error.clone())));
+            let rejection = Rejection::NotSent(error.clone());
+            request.send_outcome(Err(AppendError::from_possible_repeat(rejection)));
         }
     }
 
-    async fn prepare_writer(
-        &mut self,
-        head: StreamHead,
-        requests: &[KeyedRequest],
-    ) -> Result<(), Error> {
+    async fn prepare_writer(&mut self, head: StreamHead) -> Result<(), Error> {
         let client = &self.client;
-        let max_length = requests.iter().map(|request| request.stored.len()).max();
-        let is_allowed = || max_length <= Some(client.cluster().get_max_entry_bytes());
-        if !is_allowed() {
-            Box::pin(client.fetch_epochs_until(is_allowed)).await?;
-        }
         if self.writer.is_none() {
             let first_sequence = Some(head.next_sequence);
             let options =
@@ -293,24 +290,53 @@ impl Rounds {
         Ok(())
     }
 
-    /// The keys of `requests` are distinct. They are absent up to `head`, or else up to the end of the pipeline.
-    async fn append_round(&mut self, head: Option<StreamHead>, mut requests: Vec<KeyedRequest>) {
-        if let Some(head) = head
-            && let Err(error) = self.prepare_writer(head, &requests).await
-        {
-            return self.fail_requests(requests, &error);
-        }
-        let limit = self.client.cluster().get_max_entry_bytes();
-        for request in requests.extract_if(.., |request| request.stored.len() > limit) {
-            let length = request.stored.len();
-            match head {
-                Some(_) => request.send_outcome(Err(Rejection::TooLarge { length, limit }.into())),
-                // The search for a higher limit would delay the pipeline's outcomes.
-                None => {
-                    self.pipeline.must_drain = true;
-                    self.retried.push(request);
+    /// Ends the requests that the current epoch does not admit, and returns the others.
+    async fn resolve_inadmissible_requests(
+        &mut self,
+        requests: Vec<KeyedRequest>,
+    ) -> Vec<KeyedRequest> {
+        let entries = Vec::from_iter((0..).zip(requests.iter().map(|it| it.stored.clone())));
+        let verdicts = match self.client.decide_admission(EntryIdentity::Key, &entries).await {
+            Ok(verdicts) => verdicts,
+            Err(error) => {
+                self.fail_requests(requests, &error);
+                return Vec::new();
+            }
+        };
+        let (mut admitted, mut repeats) = (Vec::new(), Vec::new());
+        for (request, verdict) in requests.into_iter().zip(verdicts) {
+            match verdict {
+                AdmissionVerdict::Admitted => admitted.push(request),
+                AdmissionVerdict::Repeat { sequence } => repeats.push((sequence, request)),
+                AdmissionVerdict::Rejected(violation) => {
+                    request.send_outcome(Err(Rejection::from(violation).into()))
                 }
             }
+        }
+        self.spawn_repeats(repeats);
+        admitted
+    }
+
+    /// The keys of `requests` are distinct. They are absent up to `head`, or else up to the end of the pipeline.
+    async fn append_round(&mut self, head: Option<StreamHead>, mut requests: Vec<KeyedRequest>) {
+        let committee = self.client.cluster().get_committee();
+        let has_violation = |it: &mut KeyedRequest| committee.check_admission(&it.stored).is_err();
+        let inadmissible = Vec::from_iter(requests.extract_if(.., has_violation));
+        match head {
+            _ if inadmissible.is_empty() => {}
+            Some(_) => {
+                requests.extend(Box::pin(self.resolve_inadmissible_requests(inadmissible)).await)
+            }
+            // The verdict would delay the pipeline's outcomes.
+            None => {
+                self.pipeline.must_drain = true;
+                self.retried.extend(inadmissible);
+            }
+        }
+        if let Some(head) = head
+            && let Err(error) = self.prepare_writer(head).await
+        {
+            return self.fail_requests(requests, &error);
         }
         let now = read_time();
         let mut requests = Vec::from_iter(
@@ -337,7 +363,6 @@ impl Rounds {
                 self.known_length = Some(entry.sequence + 1);
                 self.recent_keys.push_key(request.digest, entry.sequence, self.last_round_time);
                 self.turns.record_commit();
-                *self.failure.lock() = None;
                 request.send_outcome(Ok(KeyedEntry { entry, is_repeat: false }));
             }
             Err(AppendError::Rejected(Rejection::SequenceConflict { sequence, .. })) => {
@@ -345,7 +370,20 @@ impl Rounds {
                 self.turns.record_conflict();
                 self.retried.extend(request.enter_stage(Stage::Waiting, read_time()));
             }
-            Err(AppendError::Rejected(Rejection::EarlierEntryRejected)) => {
+            // The writer has learned an epoch since `append_round`, which gives the verdict.
+            Err(AppendError::Rejected(
+                Rejection::EarlierEntryRejected
+                | Rejection::TooLarge { .. }
+                | Rejection::InvalidEnvelope(_),
+            )) => self.retried.extend(request.enter_stage(Stage::Waiting, read_time())),
+            // It has given up a submission that the new epoch does not admit, and the entries after that.
+            Err(
+                error @ (AppendError::Unknown(Error::Timeout { .. })
+                | AppendError::Rejected(Rejection::NotSent(Error::Timeout { .. }))),
+            ) if read_time() < request.deadline => {
+                if matches!(error, AppendError::Unknown(_)) {
+                    request.record_abandoned_submission();
+                }
                 self.retried.extend(request.enter_stage(Stage::Waiting, read_time()))
             }
             Err(AppendError::Rejected(Rejection::NotSent(error))) => {

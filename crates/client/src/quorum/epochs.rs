@@ -27,7 +27,7 @@ impl Client {
 
     /// Like [`Client::refresh_epochs`], and fails unless a quorum, `max_faulty + 1` ready voters or the
     /// pinned node answer.
-    pub(crate) async fn confirm_epochs(&self) -> Result<(), Error> {
+    pub async fn confirm_epochs(&self) -> Result<(), Error> {
         self.retry(Node::fetch_epochs).await?;
         if !self.is_pinned() && !self.fetch_epochs_from_reachable_nodes().await {
             tokio::select! {

@@ -43,18 +43,6 @@ impl Client {
         Ok(self.confirm_head(stream).await?.next_sequence)
     }
 
-    /// A length that the stream has reached. It needs no quorum if one node proves it. That node
-    /// may be behind, so the client also waits up to `OPTIONAL_QUORUM_TIMEOUT` for a quorum.
-    pub(crate) async fn find_min_stream_length(&self, stream: StreamKey) -> Result<u64, Error> {
-        let Some(head) = self.fetch_append_head(stream).await? else {
-            return Ok(self.confirm_head(stream).await?.next_sequence);
-        };
-        match self.confirm_head_briefly(stream).await {
-            Err(Error::UnconfirmedFirstSequence) => Ok(head.next_sequence),
-            result => Ok(result?.next_sequence.max(head.next_sequence)),
-        }
-    }
-
     /// The head according to a quorum, if one answers within `OPTIONAL_QUORUM_TIMEOUT`.
     pub(crate) async fn confirm_head_briefly(
         &self,
@@ -69,7 +57,10 @@ impl Client {
 
     /// The head that the writer's node proves, or that the pinned node claims. Nodes refuse a submission
     /// on a stale or false head, so a writer may sign on it. It is no answer for a caller.
-    async fn fetch_append_head(&self, stream: StreamKey) -> Result<Option<StreamHead>, Error> {
+    pub(crate) async fn fetch_append_head(
+        &self,
+        stream: StreamKey,
+    ) -> Result<Option<StreamHead>, Error> {
         let answer =
             self.retry_for_stream(stream.stream_id, |node| node.read_head(stream, 0)).await?;
         Ok((answer.is_proved || self.is_pinned()).then_some(answer.head))

@@ -159,13 +159,10 @@ impl AppendChain {
         let Some(length) = length else { return Ok(()) };
         let client = &self.inbox.client;
         let is_allowed = || length <= client.cluster().get_max_entry_bytes();
-        if !self.is_entry_limit_confirmed && !is_allowed() {
+        if !self.is_entry_limit_confirmed && !self.inbox.has_fixed_sequences && !is_allowed() {
             // The operators may have raised the limit since the last response of a node.
             Box::pin(client.fetch_epochs_until(is_allowed)).await?;
-            if !is_allowed() {
-                self.inbox.fetch_committed_length().await?;
-                self.is_entry_limit_confirmed = true;
-            }
+            self.is_entry_limit_confirmed = !is_allowed();
         }
         self.inbox.wait_for_space().await;
         Ok(())

@@ -8,7 +8,7 @@ use nuvale_flow::limits::{BACKGROUND_TIMEOUT, MAX_BACKGROUND_REQUESTS};
 use nuvale_flow::{
     CallId, EntryError, QueuedEntry, Timestamp, Writer, WriterAction, WriterOptions, get_queue_cost,
 };
-use nuvale_types::{NodeId, StreamHead, StreamKey};
+use nuvale_types::{Epoch, NodeId, StreamHead, StreamKey};
 use tokio::runtime::Handle;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::timeout;
@@ -20,14 +20,17 @@ use super::event_loop::{Task, TaskHandle, TaskState};
 use super::inbox::{Inbox, Recipient};
 use super::sealer::StreamSealer;
 use super::{Completion, StreamOptions};
+use crate::admission::AdmissionVerdict;
 use crate::client::Node;
 use crate::clock::{convert_to_instant, read_time};
 use crate::committed::StreamProof;
 use crate::read::{CertificateChoice, PageByteLimit, get_requested_count, is_short_page};
-use crate::{AppendError, Client, Error, NodeError, Rejection};
+use crate::{AppendError, Client, EntryIdentity, Error, NodeError, Rejection};
 
 /// How often a busy writer looks for a fork that another task has found.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(20);
+/// The pause before a failed verdict is requested again.
+const ADMISSION_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// After more consecutive short pages than this, a writer that repeats entries leaves its node.
 const MAX_SHORT_PAGES: u32 = 8;
 
@@ -41,10 +44,13 @@ pub(super) struct Driver {
     inbox: Arc<Inbox>,
     writer: Writer<Recipient, Arc<StreamProof>>,
     sealer: StreamSealer,
-    /// Runs from a refusal until the next commit.
-    refusal_check: Option<Operation<Option<Error>>>,
-    /// The confirmed cause for which no entry can commit any more.
-    permanent_error: Option<Error>,
+    /// Runs from a refusal until the next commit. Its cause holds for the entries up to that deadline.
+    refusal_check: Option<Operation<Option<(Error, Timestamp)>>>,
+    /// The confirmed cause of the outcomes that are being delivered. The operators can undo it, so it is not kept.
+    confirmed_refusal: Option<Error>,
+    /// Of the committee that `writer` has.
+    epoch: Option<Epoch>,
+    admission_check: Option<Operation<Option<(AdmissionVerdict, Timestamp)>>>,
     calls: Calls,
     duplicate_call: Option<DuplicateCall>,
     refresh_time: Timestamp,
@@ -95,11 +101,27 @@ impl Task for Driver {
         if self.sealer.poll_signature() {
             self.writer.handle_signature();
         }
-        if let Some(Some(error)) = Operation::take_result(&mut self.refusal_check) {
-            self.permanent_error = Some(error);
-            self.writer.handle_permanent_error();
+        if let Some(Some((error, last_deadline))) = Operation::take_result(&mut self.refusal_check)
+        {
+            self.deliver_outcomes();
+            self.confirmed_refusal = Some(error);
+            self.writer.fail_entries_until(last_deadline);
+            self.deliver_outcomes();
+            self.confirmed_refusal = None;
         }
-        if self.calls.has_cancelled_operation() || self.sealer.has_cancelled_operation() {
+        match Operation::take_result(&mut self.admission_check).flatten() {
+            Some((AdmissionVerdict::Rejected(_), deadline)) => {
+                self.writer.confirm_rejections(deadline)
+            }
+            Some((AdmissionVerdict::Repeat { sequence }, _)) => {
+                self.writer.record_committed_length(sequence + 1)
+            }
+            Some((AdmissionVerdict::Admitted, _)) | None => {}
+        }
+        if self.calls.has_cancelled_operation()
+            || self.sealer.has_cancelled_operation()
+            || Operation::is_cancelled(&self.admission_check)
+        {
             self.fail_all_entries();
             return TaskState::Finished;
         }
@@ -150,7 +172,9 @@ impl Driver {
             writer: Writer::new(client.0.router.clone(), stream, head, writer_options, read_time()),
             sealer: StreamSealer::new(&client, stream, task.clone()),
             refusal_check: None,
-            permanent_error: None,
+            confirmed_refusal: None,
+            epoch: None,
+            admission_check: None,
             page_limit: PageByteLimit::new(&client),
             // Only a writer with fixed numbers returns the entries of an earlier process.
             certificate_choice: match options.first_sequence.is_some() {
@@ -199,9 +223,13 @@ impl Driver {
                 self.writer.handle_transfer(call_id);
             }
         }
-        let max_entry_bytes = self.client.cluster().get_max_entry_bytes();
-        self.writer.set_entry_limit(max_entry_bytes, self.inbox.get_committed_length());
+        if self.epoch != Some(self.client.cluster().get_newest_epoch()) {
+            let committee = self.client.cluster().get_committee();
+            self.epoch = Some(committee.epoch());
+            self.writer.set_committee(committee);
+        }
         self.writer.advance(now);
+        self.check_admission();
         self.deliver_outcomes();
         while let Some(action) = self.writer.poll_action(now, &mut self.sealer) {
             self.perform_action(action);
@@ -308,11 +336,36 @@ impl Driver {
 
     /// One node's refusal proves nothing, so this asks a quorum while the writer tries other nodes.
     fn check_refusal(&mut self) {
-        if self.refusal_check.is_none() {
+        if self.refusal_check.is_none()
+            && let Some(last_deadline) = self.writer.get_last_deadline()
+        {
             let (client, stream) = (self.client.clone(), self.stream);
-            let check = async move { client.find_permanent_append_error(stream).await };
+            let check = async move {
+                Some((client.find_permanent_append_error(stream).await?, last_deadline))
+            };
             self.refusal_check = Some(Operation::start(&self.task, check));
         }
+    }
+
+    /// Starts the verdict on an entry that the known epoch does not admit.
+    fn check_admission(&mut self) {
+        if self.admission_check.is_some() {
+            return;
+        }
+        let Some(entry) = self.writer.find_inadmissible_entry() else { return };
+        let (client, stream) = (self.client.clone(), self.stream);
+        let identity = match self.options.first_sequence {
+            Some(_) => EntryIdentity::Sequence { stream, first_sequence: entry.sequence },
+            None => EntryIdentity::None,
+        };
+        let check = async move {
+            let result = client.decide_admission(identity, &[(0, entry.payload)]).await;
+            if result.is_err() {
+                tokio::time::sleep(ADMISSION_RETRY_DELAY).await;
+            }
+            Some((result.ok()?.pop()?, entry.last_deadline))
+        };
+        self.admission_check = Some(Operation::start(&self.task, check));
     }
 
     /// Looks for an epoch with other limits, for the sake of later entries.
@@ -349,7 +402,7 @@ impl Driver {
             let build_cause = || match (self.client.check_fork(), self.last_failure.clone()) {
                 (Err(fork), _) => Error::Fork(fork),
                 _ if self.inbox.has_task_failed() => Error::Shutdown,
-                _ if let Some(error) = &self.permanent_error => error.clone(),
+                _ if let Some(error) = &self.confirmed_refusal => error.clone(),
                 _ if let Some(error) = self.sealer.find_failure() => error.into(),
                 (_, Some((node_id, cause))) => self.client.build_timeout_error(node_id, cause),
                 (_, None) => self.client.build_timeout_error(current_node, NodeError::Timeout),
@@ -368,7 +421,7 @@ impl Driver {
                 .deliver_outcome(Err(AppendError::Unknown(get_cause())), &mut self.completions);
         }
         if committed_bytes > 0 {
-            (self.last_failure, self.refusal_check, self.permanent_error) = (None, None, None);
+            (self.last_failure, self.refusal_check) = (None, None);
             self.inbox.record_commit(committed_bytes);
         }
         // Also removes them if the callback panics, so that it receives none twice.
@@ -392,7 +445,7 @@ fn convert_error(
         EntryError::SequenceConflict { sequence, position } => {
             Rejection::SequenceConflict { sequence, position }.into()
         }
-        EntryError::TooLarge { length, limit } => Rejection::TooLarge { length, limit }.into(),
+        EntryError::Inadmissible(violation) => Rejection::from(violation).into(),
         EntryError::EarlierEntryRejected => Rejection::EarlierEntryRejected.into(),
     }
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nuvale_flow::{Backlog, QueueLimit, QueuedEntry, Timestamp, get_queue_cost};
-use nuvale_types::{EnvelopeFormat, NodeId, StreamHead, StreamKey};
+use nuvale_types::limits::MAX_ENTRY_BYTES;
+use nuvale_types::{EnvelopeFormat, NodeId, StreamHead};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
@@ -92,10 +93,6 @@ struct State {
     may_repeat_entries: bool,
     /// The first timeout or shutdown of such an entry.
     repeat_failure: Option<Error>,
-    /// With fixed sequence numbers, that of the next entry.
-    next_sequence: u64,
-    /// Entries below it are repeats. It is 0 unless `max_entry_bytes` was lowered.
-    committed_length: u64,
     /// See [`Inbox::continue_from`].
     next_head: Option<StreamHead>,
     open_chain_count: usize,
@@ -113,18 +110,22 @@ impl State {
 
     /// A timeout or shutdown must not report an entry as rejected that may be in the ledger.
     fn convert_rejection(&mut self, rejection: Rejection) -> AppendError {
-        match (rejection, &self.repeat_failure) {
-            (Rejection::NotSent(cause @ (Error::Timeout { .. } | Error::Shutdown)), _)
-                if self.may_repeat_entries =>
-            {
-                let error = Error::UnconfirmedRepeat(Arc::new(cause));
+        if !self.may_repeat_entries {
+            return rejection.into();
+        }
+        match (AppendError::from_possible_repeat(rejection), &self.repeat_failure) {
+            (AppendError::Unknown(cause), _) => {
+                let error = match cause {
+                    Error::Fork(_) => cause,
+                    _ => Error::UnconfirmedRepeat(Arc::new(cause)),
+                };
                 self.repeat_failure.get_or_insert_with(|| error.clone());
                 AppendError::Unknown(error)
             }
-            (Rejection::EarlierEntryRejected, Some(error)) if self.may_repeat_entries => {
+            (AppendError::Rejected(Rejection::EarlierEntryRejected), Some(error)) => {
                 AppendError::Unknown(error.clone())
             }
-            (rejection, _) => rejection.into(),
+            (error, _) => error,
         }
     }
 
@@ -141,24 +142,18 @@ pub(super) struct Inbox {
     /// Orders the callers that wait for space, and counts them.
     pub turn: Arc<tokio::sync::Mutex<u64>>,
     pub client: Client,
-    stream: StreamKey,
     pub timeout: Duration,
     pub runtime: Handle,
     /// Absent after a panic of the task.
     on_completion: Mutex<Option<CompletionCallback>>,
     max_queued_bytes: usize,
-    has_fixed_sequences: bool,
+    pub has_fixed_sequences: bool,
     /// Present unless the writer accepts envelopes.
     reserved_format: Option<EnvelopeFormat>,
 }
 
 impl Inbox {
-    pub fn new(
-        client: &Client,
-        stream: StreamKey,
-        options: &StreamOptions,
-        writer: TaskHandle,
-    ) -> Self {
+    pub fn new(client: &Client, options: &StreamOptions, writer: TaskHandle) -> Self {
         let state = State {
             entries: Vec::new(),
             entry_bytes: 0,
@@ -174,8 +169,6 @@ impl Inbox {
             rejected_call_index: u64::MAX,
             may_repeat_entries: options.first_sequence.is_some(),
             repeat_failure: None,
-            next_sequence: options.first_sequence.unwrap_or(0),
-            committed_length: 0,
             next_head: None,
             open_chain_count: 0,
             deferred_bytes: 0,
@@ -190,7 +183,6 @@ impl Inbox {
             runtime: Handle::current(),
             on_completion: Mutex::new(options.on_completion.clone()),
             client: client.clone(),
-            stream,
             timeout: client.0.options.timeout,
             max_queued_bytes: options.max_queued_bytes.max(1),
             has_fixed_sequences: options.first_sequence.is_some(),
@@ -223,20 +215,6 @@ impl Inbox {
     /// Call it after [`Inbox::take_entries`] has returned entries. The result applies to those.
     pub fn take_next_head(&self) -> Option<StreamHead> {
         self.has_fixed_sequences.then(|| self.state.lock().next_head.take())?
-    }
-
-    /// Exempts the repeats of committed entries from a lowered `max_entry_bytes`.
-    pub async fn fetch_committed_length(&self) -> Result<(), Error> {
-        if self.has_fixed_sequences {
-            let length = self.client.fetch_entry_limits(self.stream, 0).await?.repeat_count;
-            let mut state = self.state.lock();
-            state.committed_length = state.committed_length.max(length);
-        }
-        Ok(())
-    }
-
-    pub fn get_committed_length(&self) -> u64 {
-        if self.has_fixed_sequences { self.state.lock().committed_length } else { 0 }
     }
 
     /// Returns the chain's call index.
@@ -289,9 +267,7 @@ impl Inbox {
         mut reject: impl FnMut(Recipient, AppendError),
     ) {
         let mut state = self.state.lock();
-        let first_sequence = state.next_sequence;
-        let repeat_count = state.committed_length.saturating_sub(first_sequence);
-        let limits = self.client.cluster().get_entry_limits(repeat_count);
+        let max_entry_bytes = self.client.cluster().get_max_entry_bytes();
         let now = read_time();
         let (deadline, chain_id) = match admission {
             Admission::Granted { deadline, chain_id, .. } => (deadline, chain_id),
@@ -308,8 +284,6 @@ impl Inbox {
                     call_index
                 }
             };
-            let max_entry_bytes =
-                limits.get_max_bytes((state.next_sequence - first_sequence) as usize);
             if let Err(rejection) =
                 self.check_entry(&state, &payload, max_entry_bytes, admission, call_index)
             {
@@ -323,7 +297,6 @@ impl Inbox {
                 deferred.get_or_insert((Vec::new(), call_index)).0.push((payload, recipient));
                 continue;
             }
-            state.next_sequence += 1;
             state.arrival_time.get_or_insert(now);
             state.entry_bytes += get_queue_cost(&payload);
             state.last_deadline = deadline;
@@ -367,7 +340,9 @@ impl Inbox {
             Err(Rejection::Empty)
         } else if let Admission::Failed { error, .. } = admission {
             Err(Rejection::NotSent(error.clone()))
-        } else if length > max_entry_bytes {
+        } else if length > MAX_ENTRY_BYTES || length > max_entry_bytes && !self.has_fixed_sequences
+        {
+            // A numbered entry may be a repeat, so the writer's task decides.
             Err(Rejection::TooLarge { length, limit: max_entry_bytes })
         } else if state.has_task_failed {
             Err(Rejection::NotSent(Error::Shutdown))

@@ -123,8 +123,7 @@ impl Client {
             tracing::error!(%error, "cannot start a thread for writers");
             Error::Shutdown
         })?;
-        let inbox = Arc::new(Inbox::new(self, stream, &options, task.clone()));
-        inbox.fetch_committed_length().await?;
+        let inbox = Arc::new(Inbox::new(self, &options, task.clone()));
         task.start_task(Driver::new(
             self.clone(),
             stream,

@@ -128,10 +128,12 @@ async fn a_plain_payload_cannot_choose_recipients() {
     );
 
     envelope.recipients.push(MemberId(2));
-    let result = client.encode_entry(&envelope, "payment".into()).await;
+    let stored = client.encode_entry(&envelope, "payment".into()).await.unwrap();
     assert!(matches!(
-        result,
-        Err(Rejection::InvalidEnvelope(EnvelopeError::UnknownRecipient(MemberId(2))))
+        writer.append(stored).await,
+        Err(AppendError::Rejected(Rejection::InvalidEnvelope(EnvelopeError::UnknownRecipient(
+            MemberId(2)
+        ))))
     ));
 }
 

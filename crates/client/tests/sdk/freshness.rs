@@ -286,22 +286,3 @@ async fn a_voter_whose_connection_drops_packets_is_asked_on_a_new_one() {
     mock.stall_connections(1);
     assert_eq!(client.get_next_sequence(STREAM).await.unwrap(), 0);
 }
-
-#[tokio::test]
-async fn a_lagging_node_does_not_make_a_repeat_exceed_a_lowered_entry_limit() {
-    let mock = MockCluster::start().await;
-    let mut configuration = mock.genesis.clone();
-    configuration.limits.max_entry_bytes = 1000;
-    mock.lock_ledger().change_configuration(configuration);
-    mock.build_client().refresh_epochs().await.unwrap();
-    mock.set_behavior(0, Behavior::Serve(copy_ledger(&mock)));
-    mock.lock_ledger().commit_entries(STREAM, &build_payloads("new", 3));
-    // The wait for the quorum is short, so a loaded machine may need several attempts.
-    for _ in 0..10 {
-        let limits = mock.build_client().fetch_entry_limits(STREAM, 0).await.unwrap();
-        if limits.get_max_bytes(2) > 1000 {
-            return assert_eq!(limits.get_max_bytes(3), 1000);
-        }
-    }
-    panic!("the committed entry 2 has the lowered limit");
-}

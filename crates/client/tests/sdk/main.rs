@@ -20,3 +20,4 @@ mod runtime_shutdown;
 mod slow_transfers;
 mod subscriptions;
 mod thread_limit;
+mod verdicts;

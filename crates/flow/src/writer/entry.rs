@@ -1,7 +1,7 @@
 //! An entry on its way through a writer.
 
 use bytes::Bytes;
-use nuvale_types::{Digest, Position, Salt, StreamHead};
+use nuvale_types::{Digest, Position, Salt, StreamHead, Violation};
 
 use crate::Timestamp;
 
@@ -20,13 +20,15 @@ pub struct QueuedEntry<Recipient> {
     /// Absent once the outcome has been reported as unknown.
     pub(super) recipient: Option<Recipient>,
     pub(super) chain_id: Option<u64>,
+    /// Whether it fails `Committee::check_admission` in the writer's epoch.
+    pub(super) has_violation: bool,
 }
 
 impl<Recipient> QueuedEntry<Recipient> {
     /// `payload` must have 1 to `MAX_ENTRY_BYTES` bytes, and `deadline` must not precede that of an
     /// earlier entry.
     pub fn new(payload: Bytes, deadline: Timestamp, recipient: Recipient) -> Self {
-        Self { payload, deadline, recipient: Some(recipient), chain_id: None }
+        Self { payload, deadline, recipient: Some(recipient), chain_id: None, has_violation: false }
     }
 
     /// An entry of a chain commits only if the chain's earlier entries do. IDs must not decrease.
@@ -75,14 +77,21 @@ pub enum EntryError {
         position: Position,
     },
     EarlierEntryRejected,
-    /// `max_entry_bytes` was lowered to `limit` before the entry was signed.
-    TooLarge {
-        length: usize,
-        limit: usize,
-    },
+    /// The entry was not signed.
+    Inadmissible(Violation),
 }
 
 pub type Outcome<Recipient, Proof> = (Recipient, Result<ProvedEntry<Proof>, EntryError>);
+
+/// The writer's next entry, which its epoch does not admit. It may be a repeat, or a newer epoch may admit it.
+#[derive(Clone, Debug)]
+pub struct InadmissibleEntry {
+    /// With fixed sequence numbers, the entry's.
+    pub sequence: u64,
+    pub payload: Bytes,
+    /// Of the newest queued entry. A confirmation of the epoch holds for all entries up to it.
+    pub last_deadline: Timestamp,
+}
 
 /// Which entries of a stream to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -17,13 +17,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nuvale_types::{NodeId, Position, StreamHead, StreamKey, Submission};
+use nuvale_types::{Committee, NodeId, Position, StreamHead, StreamKey, Submission};
 use rand::{RngExt, SeedableRng};
 
 use self::entry::Outcome;
 pub use self::entry::{
-    Backlog, EntryError, ProvedEntry, QueueLimit, QueuedEntry, SaltSource, StreamQuery,
-    get_queue_cost,
+    Backlog, EntryError, InadmissibleEntry, ProvedEntry, QueueLimit, QueuedEntry, SaltSource,
+    StreamQuery, get_queue_cost,
 };
 pub(crate) use self::latencies::{NodeLatencies, ReceiptTiming};
 use self::machine::Machine;
@@ -251,10 +251,25 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.machine.postpone_chains(renew_deadline);
     }
 
-    /// Applies to the entries that are not signed yet, from the sequence number `committed_length` on.
-    pub fn set_entry_limit(&mut self, max_entry_bytes: usize, committed_length: u64) {
-        self.machine.max_entry_bytes = max_entry_bytes;
-        self.machine.committed_length = committed_length;
+    /// No entry that `committee` does not admit is signed or sent again, unless its sequence number is committed.
+    pub fn set_committee(&mut self, committee: Arc<Committee>) {
+        self.machine.set_committee(committee);
+    }
+
+    /// The entry waits until its deadline for [`Writer::confirm_rejections`], [`Writer::record_committed_length`]
+    /// or a committee that admits it.
+    pub fn find_inadmissible_entry(&self) -> Option<InadmissibleEntry> {
+        self.machine.find_inadmissible_entry()
+    }
+
+    /// The newest committee was current after the entries up to `last_deadline` arrived, and they are no repeats.
+    pub fn confirm_rejections(&mut self, last_deadline: Timestamp) {
+        self.machine.confirmed_deadline = Some(last_deadline);
+    }
+
+    /// The stream has at least `length` entries.
+    pub fn record_committed_length(&mut self, length: u64) {
+        self.machine.committed_length = self.machine.committed_length.max(length);
     }
 
     /// See [`Sealer::prepare_submission`].
@@ -265,6 +280,16 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     /// Ends every entry, present and future.
     pub fn handle_permanent_error(&mut self) {
         self.machine.handle_permanent_error();
+    }
+
+    /// Of the newest entry without an outcome.
+    pub fn get_last_deadline(&self) -> Option<Timestamp> {
+        self.machine.get_last_deadline()
+    }
+
+    /// Ends the entries up to `last_deadline`, for a cause that an operator can remove. Later ones are sent as usual.
+    pub fn fail_entries_until(&mut self, last_deadline: Timestamp) {
+        self.machine.fail_entries_until(last_deadline);
     }
 
     /// Runs `apply_proofs`, and returns whether entries have committed.
@@ -284,8 +309,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     /// Runs the timers that have expired.
     pub fn advance(&mut self, now: Timestamp) {
         self.machine.handle_timeout(now);
-        self.machine.reject_oversized_entries();
-        self.machine.query_oversized_submission(now);
+        self.machine.reject_inadmissible_entries();
+        self.machine.query_inadmissible_submission(now);
         if !self.is_waiting() {
             self.overload = OverloadDetector::default();
         }

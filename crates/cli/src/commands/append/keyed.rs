@@ -2,13 +2,14 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, anyhow};
-use bytes::Bytes;
 use futures::future::Either;
 use futures::{FutureExt, TryFutureExt};
 use nuvale_client::{
-    Client, Envelope, KeyedEntry, KeyedRecord, KeyedWriter, LineReader, Rejection,
+    Client, EntryIdentity, Envelope, InputCheck, InputError, KeyedEntry, KeyedRecord, KeyedWriter,
+    LineReader,
 };
 use nuvale_types::Position;
 use nuvale_types::envelope::MAX_LABEL_BYTES;
@@ -16,20 +17,22 @@ use nuvale_types::limits::MAX_ENTRY_BYTES;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 
-use super::input::{Input, is_regular_file};
-use super::{ENTRY_OVERHEAD_BYTES, MAX_PENDING_BYTES, QueueItem};
+use super::input::{Input, Payload, is_regular_file};
+use super::key_list::{KeyList, build_envelope};
+use super::{ENTRY_OVERHEAD_BYTES, MAX_PENDING_BYTES, QueueItem, convert_append_error};
 use crate::exit::ClassifyError;
 use crate::input_file::open_input;
 use crate::output::print_progress;
 
-type KeyedEntries = Box<dyn Iterator<Item = anyhow::Result<(Envelope, Bytes)>> + Send>;
+type KeyedEntries = Box<dyn Iterator<Item = anyhow::Result<(Envelope, Payload)>> + Send>;
 
 /// The first entry gets the key of `envelope`, and the one with number `n` that key with the suffix `/n`.
 pub async fn number_entries(
     client: &Client,
+    writer: &KeyedWriter,
     input: Input,
     envelope: Envelope,
-) -> anyhow::Result<KeyedEntries> {
+) -> anyhow::Result<(KeyedEntries, KeyList)> {
     let max_key_bytes = MAX_LABEL_BYTES - format!("/{}", u64::MAX).len();
     if matches!(&input, Input::Lines(path) if !is_regular_file(path))
         && let Some(key) = envelope.idempotency_key.as_ref().filter(|it| it.len() > max_key_bytes)
@@ -41,40 +44,57 @@ pub async fn number_entries(
         ))
         .or_usage_error();
     }
-    let build_envelope = move |number: usize| {
-        let add_suffix =
-            |key: &String| if number > 1 { format!("{key}/{number}") } else { key.clone() };
-        Envelope {
-            idempotency_key: envelope.idempotency_key.as_ref().map(add_suffix),
-            ..envelope.clone()
-        }
+    let check_files = || {
+        input.check_regular_files(client, EntryIdentity::Key, |index| {
+            build_envelope(&envelope, index)
+        })
     };
-    // A repeat may exceed a lowered limit, so the writer applies the current one.
-    let limits = client.cluster().get_entry_limits(u64::MAX);
-    let last_envelope = build_envelope(input.check_regular_files(limits)?);
-    let limits = limits.reserve_bytes(
-        client.check_envelope(&last_envelope).await.context("nothing was appended")?,
-    );
-    input.check_regular_files(limits)?;
-    let payloads = input.into_checked_payloads(limits)?;
-    Ok(Box::new(
-        (1..).zip(payloads).map(move |(number, payload)| Ok((build_envelope(number), payload?))),
-    ))
+    let entry_count = check_in_current_epoch(client, check_files).await?;
+    let mut list = KeyList::new(client, &envelope);
+    if entry_count > 1 && input.is_regular() {
+        list.check_later_keys(writer, &input, entry_count).await.context("nothing was appended")?;
+    }
+    let entries = (0..).zip(input.into_payloads()?);
+    let entries =
+        entries.map(move |(index, payload)| Ok((build_envelope(&envelope, index), payload?)));
+    Ok((Box::new(entries), list))
+}
+
+/// `check_input` returns the number of entries. Several must not commit in part, so their epoch is confirmed.
+async fn check_in_current_epoch<Check: Future<Output = anyhow::Result<u64>>>(
+    client: &Client,
+    check_input: impl Fn() -> Check,
+) -> anyhow::Result<u64> {
+    let epoch = client.cluster().get_committee().epoch();
+    let entry_count = check_input().await?;
+    if entry_count > 1 {
+        let result = client.confirm_epochs().await;
+        result.context("cannot confirm the configuration, so this command sent no entry")?;
+        if client.cluster().get_committee().epoch() > epoch {
+            check_input().await?;
+        }
+    }
+    Ok(entry_count)
 }
 
 /// Checks a regular file completely first.
 pub async fn read_records(client: &Client, path: PathBuf) -> anyhow::Result<KeyedEntries> {
-    if is_regular_file(&path) {
-        let limit = client.cluster().get_entry_limits(u64::MAX).get_max_bytes(0);
-        for (number, record) in (1..).zip(parse_records(&path)?) {
+    let describe = |InputError { index, error }| {
+        convert_append_error(error)
+            .context(format!("nothing was appended: entry {} of {path:?}", index + 1))
+    };
+    let check_records = || async {
+        let (mut check, mut entry_count) = (InputCheck::new(client, EntryIdentity::Key), 0);
+        for record in parse_records(&path)? {
             let (envelope, payload) = record.context("nothing was appended")?;
-            let check_length = |envelope_bytes: usize| match envelope_bytes + payload.len() {
-                length if length > limit => Err(Rejection::TooLarge { length, limit }),
-                _ => Ok(()),
-            };
-            let result = client.check_envelope(&envelope).await.and_then(check_length);
-            result.with_context(|| format!("nothing was appended: entry {number} of {path:?}"))?;
+            check.push_entry(entry_count, &envelope, payload.bytes).await.map_err(describe)?;
+            entry_count += 1;
         }
+        check.decide_entries().await.map_err(describe)?;
+        Ok(entry_count)
+    };
+    if is_regular_file(&path) {
+        check_in_current_epoch(client, check_records).await?;
     }
     parse_records(&path)
 }
@@ -83,8 +103,9 @@ fn parse_records(path: &Path) -> anyhow::Result<KeyedEntries> {
     let (lines, path) = (LineReader::new(open_input(path)?, 2 * MAX_ENTRY_BYTES), path.to_owned());
     Ok(Box::new(lines.map(move |line| {
         let line = line.with_context(|| format!("cannot append {path:?}"))?;
-        KeyedRecord::parse_line(&line.content)
-            .with_context(|| format!("line {} of {path:?}", line.number))
+        let (envelope, bytes) = KeyedRecord::parse_line(&line.content)
+            .with_context(|| format!("line {} of {path:?}", line.number))?;
+        Ok((envelope, Payload { bytes, line_number: Some(line.number) }))
     })))
 }
 
@@ -109,17 +130,32 @@ impl Repeats {
 /// Blocks its thread on the input. Stops when `queue` is closed.
 pub async fn queue_keyed_entries(
     entries: KeyedEntries,
+    mut list: Option<KeyList>,
     writer: KeyedWriter,
     repeats: Arc<Repeats>,
     queue: mpsc::Sender<QueueItem>,
 ) {
     let budget = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
+    let has_failed = Arc::new(AtomicBool::new(false));
     for (number, entry) in (1..).zip(entries) {
         let Ok(slot) = queue.reserve().await else { return };
-        let (envelope, payload) = match entry {
+        let (envelope, Payload { bytes: payload, line_number }) = match entry {
             Ok(entry) => entry,
             Err(error) => return slot.send(Err(error)),
         };
+        if let Some(list) = &mut list {
+            match list.follows_repeat(number - 1).await {
+                Ok(false) => {}
+                Ok(true) => {
+                    // The whole budget is free once every earlier entry has its outcome.
+                    drop(budget.acquire_many(MAX_PENDING_BYTES as u32).await);
+                    if has_failed.load(Ordering::Relaxed) {
+                        return;
+                    }
+                }
+                Err(error) => return slot.send(Err(error)),
+            }
+        }
         let cost = (payload.len() + ENTRY_OVERHEAD_BYTES) as u32;
         let permit =
             budget.clone().acquire_many_owned(cost).await.expect("the budget is never closed");
@@ -133,6 +169,8 @@ pub async fn queue_keyed_entries(
             entry
         };
         let pending = writer.append_when_ready(&envelope, &payload).await;
-        slot.send(Ok((Either::Right(pending.map_ok(count_repeat).boxed()), permit)));
+        let has_failed = has_failed.clone();
+        let pending = pending.inspect_err(move |_| has_failed.store(true, Ordering::Relaxed));
+        slot.send(Ok((Either::Right(pending.map_ok(count_repeat).boxed()), line_number, permit)));
     }
 }

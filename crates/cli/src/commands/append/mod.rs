@@ -4,6 +4,7 @@
 //! order. A budget of bytes between the two bounds memory, also when stdout is slow.
 
 mod input;
+mod key_list;
 mod keyed;
 mod tally;
 
@@ -11,11 +12,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use bytes::Bytes;
 use futures::future::{BoxFuture, Either, ready};
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt};
 use nuvale_client::{
-    AppendError, Client, CommittedEntry, EntryLimits, Envelope, PendingAppend, Rejection,
+    AppendError, Client, CommittedEntry, EntryIdentity, Envelope, PendingAppend, Rejection,
     StreamOptions, StreamWriter,
 };
 use nuvale_types::{MemberId, StreamId};
@@ -23,7 +23,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 
-use self::input::{Input, OversizedEntry, Payloads};
+use self::input::{Input, Payload, Payloads};
 use self::keyed::{Repeats, number_entries, queue_keyed_entries, read_records};
 use self::tally::Tally;
 use crate::options::ClientOptions;
@@ -79,8 +79,8 @@ pub struct Arguments {
     client: ClientOptions,
 }
 
-/// A queued entry and its share of [`MAX_PENDING_BYTES`], or the input error that ends the queue.
-type QueueItem = anyhow::Result<(EntryOutcome, OwnedSemaphorePermit)>;
+/// A queued entry, its line number and its share of [`MAX_PENDING_BYTES`], or the input error that ends the queue.
+type QueueItem = anyhow::Result<(EntryOutcome, Option<u64>, OwnedSemaphorePermit)>;
 type EntryOutcome = Either<PendingAppend, BoxFuture<'static, Result<CommittedEntry, AppendError>>>;
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -98,18 +98,22 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let input = Input::open(files, lines.or(records.clone()))?;
     let envelope = Envelope { recipients: to, idempotency_key, reference };
     let mut session = Session::open(&client).await?;
-    let envelope_bytes =
-        session.client.check_envelope(&envelope).await.map_err(convert_rejection)?;
+    let result = session.client.check_envelope(&envelope).await;
+    result.map_err(convert_append_error).context("nothing was appended")?;
     if records.is_some() || envelope.idempotency_key.is_some() {
         let writer = session.client.open_keyed_writer().await?;
-        let entries = match records {
-            Some(path) => read_records(&session.client, path).await?,
-            None => number_entries(&session.client, input, envelope).await?,
+        let (entries, list) = match records {
+            Some(path) => (read_records(&session.client, path).await?, None),
+            None => {
+                let (entries, list) =
+                    number_entries(&session.client, &writer, input, envelope).await?;
+                (entries, Some(list))
+            }
         };
         let repeats = Arc::<Repeats>::default();
         let queue = start_input_thread({
             let repeats = repeats.clone();
-            move |sender| queue_keyed_entries(entries, writer, repeats, sender)
+            move |sender| queue_keyed_entries(entries, list, writer, repeats, sender)
         })?;
         let result = print_outcomes(&mut session, queue, Tally::for_keyed_entries()).await;
         repeats.print_summary();
@@ -117,9 +121,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let options = StreamOptions { first_sequence, accepts_envelopes: true, ..Default::default() };
     let writer = session.client.open_stream_on_pinned_node(stream, options).await?;
-    let limits =
-        check_input(&session.client, &input, &writer, first_sequence, envelope_bytes).await?;
-    let payloads = input.into_checked_payloads(limits)?;
+    check_input(&session.client, &input, &envelope, &writer, first_sequence).await?;
+    let payloads = input.into_payloads()?;
 
     let tally = Tally::new(stream, writer.first_sequence().ok(), first_sequence.is_some());
     let client = session.client.clone();
@@ -130,12 +133,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Keeps the exit code of an unavailable cluster.
-fn convert_rejection(rejection: Rejection) -> anyhow::Error {
-    let error = match rejection {
-        Rejection::NotSent(cause) => anyhow::Error::new(cause),
-        rejection => rejection.into(),
-    };
-    error.context("nothing was appended")
+fn convert_append_error(error: impl Into<AppendError>) -> anyhow::Error {
+    match error.into() {
+        AppendError::Unknown(cause) | AppendError::Rejected(Rejection::NotSent(cause)) => {
+            cause.into()
+        }
+        AppendError::Rejected(rejection) => rejection.into(),
+    }
 }
 
 fn start_input_thread<Input: Future<Output = ()>>(
@@ -149,44 +153,34 @@ fn start_input_thread<Input: Future<Output = ()>>(
     Ok(queue)
 }
 
-/// Checks the regular files of `input` against the current epoch's limits, and returns those.
+/// Checks the regular files of `input` against the current epoch.
 async fn check_input(
     client: &Client,
     input: &Input,
+    envelope: &Envelope,
     writer: &StreamWriter,
     first_sequence: Option<u64>,
-    envelope_bytes: usize,
-) -> anyhow::Result<EntryLimits> {
+) -> anyhow::Result<()> {
+    let check_files = |identity| input.check_regular_files(client, identity, |_| envelope.clone());
     let Some(first_sequence) = first_sequence else {
         // The search for the head has just revealed the epoch.
-        let limits = client.cluster().get_entry_limits(0).reserve_bytes(envelope_bytes);
-        return input.check_regular_files(limits).map(|_| limits);
+        return check_files(EntryIdentity::None).await.map(drop);
     };
+    let stream = writer.stream();
     client.refresh_epochs().await?;
     loop {
-        let max_entry_bytes = client.cluster().get_max_entry_bytes();
-        let limits = client
-            .fetch_entry_limits(writer.stream(), first_sequence)
-            .await?
-            .reserve_bytes(envelope_bytes);
-        if let entry_count @ 2.. = input.check_regular_files(limits)? {
-            let last_sequence = first_sequence.saturating_add(entry_count as u64 - 1);
-            let result = client.confirm_entry_limit(writer.stream(), last_sequence).await;
+        let epoch = client.cluster().get_committee().epoch();
+        if let entry_count @ 2.. =
+            check_files(EntryIdentity::Sequence { stream, first_sequence }).await?
+        {
+            let last_sequence = first_sequence.saturating_add(entry_count - 1);
+            let result = client.confirm_entry_limit(stream, last_sequence).await;
             result.context("cannot confirm max_entry_bytes, so this command sent no entry")?;
         }
-        if client.cluster().get_max_entry_bytes() == max_entry_bytes {
-            return Ok(limits);
+        if client.cluster().get_committee().epoch() == epoch {
+            return Ok(());
         }
     }
-}
-
-/// Returns the payload of an [`OversizedEntry`] if the operators have raised `max_entry_bytes` enough.
-async fn recheck_entry(client: &Client, error: anyhow::Error) -> anyhow::Result<Bytes> {
-    let Some(OversizedEntry { payload, .. }) = error.downcast_ref() else { return Err(error) };
-    let is_allowed = || payload.len() <= client.cluster().get_max_entry_bytes();
-    let result = client.fetch_epochs_until(is_allowed).await;
-    result.with_context(|| format!("{error:#}, and no quorum has confirmed that limit"))?;
-    if is_allowed() { Ok(payload.clone()) } else { Err(error) }
 }
 
 /// Blocks its thread on the input. Stops when `queue` is closed.
@@ -202,12 +196,16 @@ async fn queue_entries(
     for payload in payloads {
         // Reserving first guarantees that every appended entry has its outcome reported.
         let Ok(slot) = queue.reserve().await else { return };
-        let checked = ready(payload).or_else(|error| recheck_entry(client, error));
-        let payload =
-            match checked.and_then(|it| client.encode_entry(envelope, it).err_into()).await {
-                Ok(payload) => payload,
-                Err(error) => return slot.send(Err(error)),
-            };
+        let encode = async {
+            let Payload { bytes, line_number } = payload?;
+            let stored =
+                client.encode_entry(envelope, bytes).await.map_err(convert_append_error)?;
+            Ok((stored, line_number))
+        };
+        let (payload, line_number) = match encode.await {
+            Ok(encoded) => encoded,
+            Err(error) => return slot.send(Err(error)),
+        };
         let cost = (payload.len() + ENTRY_OVERHEAD_BYTES) as u32;
         let permit =
             budget.clone().acquire_many_owned(cost).await.expect("the budget is never closed");
@@ -217,6 +215,7 @@ async fn queue_entries(
         let has_failed = matches!(outcome, Some(Err(_)));
         slot.send(Ok((
             outcome.map_or(Either::Left(pending), |it| Either::Right(ready(it).boxed())),
+            line_number,
             permit,
         )));
         if has_failed {
@@ -232,8 +231,8 @@ async fn print_outcomes(
 ) -> anyhow::Result<()> {
     let progress = start_progress_counter("entries appended");
     let wait_for_outcome = async |item: QueueItem| {
-        let (pending, permit) = item?;
-        anyhow::Ok((pending.await, permit))
+        let (pending, line_number, permit) = item?;
+        anyhow::Ok((pending.await, line_number, permit))
     };
     let outcomes = ReceiverStream::new(queue).then(|item| Box::pin(wait_for_outcome(item)));
     let mut groups = outcomes.ready_chunks(MAX_GROUP_ENTRIES);
@@ -242,8 +241,20 @@ async fn print_outcomes(
         let mut entries = Vec::with_capacity(group.len());
         for item in group {
             match item {
-                Ok((Ok(entry), _permit)) => tally.record_commit(entries.push_mut(entry).sequence),
-                Ok((Err(error), _permit)) => tally.record_failure(error),
+                Ok((Ok(entry), _, _permit)) => {
+                    tally.record_commit(entries.push_mut(entry).sequence)
+                }
+                Ok((Err(error), line_number, _permit)) => {
+                    // Empty lines have no entry, so the entry's number would not locate it.
+                    if let (
+                        AppendError::Rejected(cause @ Rejection::TooLarge { .. }),
+                        Some(number),
+                    ) = (&error, line_number)
+                    {
+                        tally.record_local_error(anyhow::anyhow!("line {number}: {cause}"));
+                    }
+                    tally.record_failure(error)
+                }
                 Err(error) => tally.record_local_error(error),
             }
         }

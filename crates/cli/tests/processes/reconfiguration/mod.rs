@@ -23,3 +23,4 @@ pub mod retirement;
 mod standby;
 mod submission;
 mod unproved_tail;
+mod verdicts;

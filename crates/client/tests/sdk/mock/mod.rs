@@ -45,6 +45,8 @@ pub enum Behavior {
     CrashAfterCommit,
     DelayReceipts(Duration),
     Refuse(RefusalReason),
+    /// Applies the rules of admission, as a real node does.
+    RefuseInadmissibleEntries,
     /// Changes positions and payloads.
     Corrupt,
     OmitConsistencyProofs,

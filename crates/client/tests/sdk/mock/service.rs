@@ -92,6 +92,13 @@ impl MockService {
         let mut ledger = ledger.lock();
         let result = match behavior {
             Behavior::Refuse(reason) => Err(reason),
+            Behavior::RefuseInadmissibleEntries
+                if submission
+                    .iter_payloads()
+                    .any(|it| ledger.get_committee().check_admission(it).is_err()) =>
+            {
+                Err(nuvale_api::proto::RefusalReason::Invalid)
+            }
             _ => ledger.commit_submission(&submission),
         };
         let mut response = AppendResponse::default();

@@ -119,31 +119,8 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         }
     }
 
-    /// Rejects each entry above `max_entry_bytes` once all earlier ones have their outcomes.
-    pub fn reject_oversized_entries(&mut self) {
-        while self.in_flight.is_empty() && self.lookup.is_none() && self.is_oversized(0) {
-            let sequence = self.head.next_sequence;
-            if self.has_fixed_sequences
-                && self.oversized_sequence.replace(sequence) != Some(sequence)
-            {
-                self.lookup = Some(Lookup::EntriesFromHead);
-                return;
-            }
-            let entry = self.pop_entry();
-            let (chain_id, length, limit) =
-                (entry.chain_id, entry.payload.len(), self.max_entry_bytes);
-            self.report_failure(entry, EntryError::TooLarge { length, limit });
-            if self.has_fixed_sequences {
-                self.rejection = Some(EntryError::EarlierEntryRejected);
-                self.resolve_entries();
-            } else {
-                self.reject_chain(chain_id, EntryError::EarlierEntryRejected);
-            }
-        }
-    }
-
     /// Rejects the chain's remaining entries, present and future. No submission in flight may hold them.
-    fn reject_chain(&mut self, chain_id: Option<u64>, error: EntryError) {
+    pub(super) fn reject_chain(&mut self, chain_id: Option<u64>, error: EntryError) {
         if chain_id <= self.failed_chain_id {
             return;
         }
@@ -185,7 +162,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         self.sent_count = 0;
     }
 
-    fn pop_entry(&mut self) -> QueuedEntry<Recipient> {
+    pub(super) fn pop_entry(&mut self) -> QueuedEntry<Recipient> {
         let entry = self.entries.pop_front().expect("every signed entry is queued");
         self.queued_bytes -= get_queue_cost(&entry.payload);
         if self.expired_count > 0 {

@@ -1,0 +1,96 @@
+//! The keys `K`, `K/2`, `K/3` and so on of one `--idempotency-key`.
+//!
+//! They follow the order of the input. If a retry's list has changed, a committed payment can get an unused key.
+//! So no unused key is appended until the committed ones are known to have the same entries.
+
+use anyhow::{Context, bail};
+use futures::future::try_join_all;
+use nuvale_client::{Client, Envelope, KeyedWriter};
+
+use super::convert_append_error;
+use super::input::Input;
+
+/// How many keys beyond the input, or beyond the last committed one, are looked up.
+const PROBE_LENGTH: u64 = 1024;
+const MAX_CONCURRENT_COMPARISONS: usize = 1024;
+
+pub struct KeyList {
+    client: Client,
+    envelope: Envelope,
+    /// By index, as of before this command. Absent until the input has a second entry.
+    committed: Option<Vec<bool>>,
+}
+
+pub fn build_envelope(first: &Envelope, index: u64) -> Envelope {
+    let add_suffix =
+        |key: &String| if index > 0 { format!("{key}/{}", index + 1) } else { key.clone() };
+    Envelope { idempotency_key: first.idempotency_key.as_ref().map(add_suffix), ..first.clone() }
+}
+
+impl KeyList {
+    pub fn new(client: &Client, envelope: &Envelope) -> Self {
+        Self { client: client.clone(), envelope: envelope.clone(), committed: None }
+    }
+
+    /// Looks up at least `min_count` keys, and continues while the last ones have a committed one.
+    async fn fetch_committed_keys(&mut self, min_count: u64) -> anyhow::Result<&[bool]> {
+        if self.committed.is_none() {
+            let (mut committed, mut indexes) = (Vec::new(), 0..min_count + PROBE_LENGTH);
+            loop {
+                let keys = indexes
+                    .clone()
+                    .filter_map(|it| build_envelope(&self.envelope, it).idempotency_key);
+                committed.extend(self.client.find_committed_keys(keys).await?);
+                if !committed[(indexes.end - PROBE_LENGTH) as usize..].contains(&true) {
+                    break;
+                }
+                indexes = indexes.end..2 * indexes.end;
+            }
+            self.committed = Some(committed);
+        }
+        Ok(self.committed.as_deref().unwrap_or_default())
+    }
+
+    /// Whether the entry at `index` is new and follows a repeat, whose outcome it must await.
+    pub async fn follows_repeat(&mut self, index: u64) -> anyhow::Result<bool> {
+        let Some(previous_index) = (index as usize).checked_sub(1) else { return Ok(false) };
+        let committed = self.fetch_committed_keys(0).await?;
+        Ok(committed.get(previous_index..=index as usize) == Some(&[true, false]))
+    }
+
+    /// After a failure, a committed key can follow an unused one. This compares those keys of `input`, which is
+    /// regular and has `entry_count` entries, before the unused one is appended.
+    pub async fn check_later_keys(
+        &mut self,
+        writer: &KeyedWriter,
+        input: &Input,
+        entry_count: u64,
+    ) -> anyhow::Result<()> {
+        let envelope = self.envelope.clone();
+        let committed = self.fetch_committed_keys(entry_count).await?;
+        let (listed, beyond) = committed.split_at(entry_count as usize);
+        let Some(unused_index) = listed.iter().position(|it| !it) else { return Ok(()) };
+        if let Some(offset) = beyond.iter().position(|it| *it) {
+            let number = entry_count + offset as u64 + 1;
+            bail!(
+                "the input has {entry_count} entries, and entry {number} of this idempotency key is committed"
+            );
+        }
+        let later_count = listed[unused_index..].iter().filter(|it| **it).count();
+        let is_compared = |index: usize| index > unused_index && listed.get(index) == Some(&true);
+        let entries = input.read_regular_files()?.filter(|(index, _)| is_compared(*index as usize));
+        let mut outcomes = Vec::new();
+        for (index, payload) in entries.take(later_count) {
+            let outcome =
+                writer.append_when_ready(&build_envelope(&envelope, index), &payload?.bytes).await;
+            outcomes.push(async move {
+                let result = outcome.await.map(drop).map_err(convert_append_error);
+                result.with_context(|| format!("entry {} of the input", index + 1))
+            });
+            if outcomes.len() == MAX_CONCURRENT_COMPARISONS {
+                try_join_all(outcomes.drain(..)).await?;
+            }
+        }
+        try_join_all(outcomes).await.map(drop)
+    }
+}

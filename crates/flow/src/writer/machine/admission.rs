@@ -1,0 +1,83 @@
+//! Withholds the entries that the epoch's nodes would refuse, and charge to the member's allowance.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use nuvale_types::{Committee, Violation};
+
+use super::{InFlight, Lookup, Machine};
+use crate::Timestamp;
+use crate::writer::entry::{EntryError, InadmissibleEntry};
+
+impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
+    pub fn set_committee(&mut self, committee: Arc<Committee>) {
+        for entry in &mut self.entries {
+            entry.has_violation = committee.check_admission(&entry.payload).is_err();
+        }
+        self.committee = Some(committee);
+    }
+
+    pub(super) fn find_violation(&self, payload: &[u8]) -> Option<Violation> {
+        self.committee.as_ref()?.check_admission(payload).err()
+    }
+
+    pub(super) fn is_inadmissible(&self, index: usize) -> bool {
+        self.entries.get(index).is_some_and(|entry| entry.has_violation)
+            && self.head.next_sequence + index as u64 >= self.committed_length
+    }
+
+    /// Of a submission of `in_flight`.
+    pub(super) fn has_inadmissible_entry(&self, submission_index: usize) -> bool {
+        let get_index = |sequence: u64| sequence.saturating_sub(self.head.next_sequence) as usize;
+        self.in_flight.get(submission_index).is_some_and(|InFlight { submission, .. }| {
+            let end_index = get_index(submission.get_next_head().next_sequence);
+            (get_index(submission.first_sequence())..end_index)
+                .any(|index| self.is_inadmissible(index))
+        })
+    }
+
+    /// A submission that is not resent for one of its entries may have committed in an earlier epoch.
+    pub fn query_inadmissible_submission(&mut self, now: Timestamp) {
+        if self.lookup.is_some() || !self.has_inadmissible_entry(0) {
+            return;
+        }
+        match self.get_last_deadline().filter(|_| self.is_conditional) {
+            // The caller finds out what has committed, and need not let the other entries wait.
+            Some(last_deadline) => self.handle_timeout(last_deadline),
+            None => {
+                self.lookup = Some(Lookup::EntriesFromHead);
+                self.pacing.record_refusal(Duration::ZERO, now);
+            }
+        }
+    }
+
+    /// Whether the first entry is inadmissible, and all earlier ones have their outcomes.
+    fn is_blocked_by_violation(&self) -> bool {
+        self.in_flight.is_empty() && self.lookup.is_none() && self.is_inadmissible(0)
+    }
+
+    /// See [`crate::Writer::find_inadmissible_entry`].
+    pub fn find_inadmissible_entry(&self) -> Option<InadmissibleEntry> {
+        let entry = self.entries.front().filter(|_| self.is_blocked_by_violation())?;
+        let (sequence, payload) = (self.head.next_sequence, entry.payload.clone());
+        Some(InadmissibleEntry { sequence, payload, last_deadline: self.get_last_deadline()? })
+    }
+
+    /// The caller of a conditional writer decides by itself whether an entry is rejected.
+    pub fn reject_inadmissible_entries(&mut self) {
+        while self.is_blocked_by_violation()
+            && (self.is_conditional || Some(self.entries[0].deadline) <= self.confirmed_deadline)
+        {
+            let entry = self.pop_entry();
+            let violation = self.find_violation(&entry.payload).expect("the entry is inadmissible");
+            let chain_id = entry.chain_id;
+            self.report_failure(entry, EntryError::Inadmissible(violation));
+            if self.has_fixed_sequences {
+                self.rejection = Some(EntryError::EarlierEntryRejected);
+                self.resolve_entries();
+            } else {
+                self.reject_chain(chain_id, EntryError::EarlierEntryRejected);
+            }
+        }
+    }
+}
