@@ -67,6 +67,12 @@ impl Client {
                         let longest = answers.into_iter().max_by_key(|it| it.head.next_sequence);
                         return Ok(build_lookup(longest.expect("a node has answered")));
                     }
+                    // A faulty node could choose an archived head, whose conflict takes the archive to prove.
+                    Ok(()) if matches!(length, LookupLength::AtLeast(0)) => {
+                        let member_id = self.get_member_id().await?;
+                        let stream = StreamKey { member_id, stream_id: KEYED_STREAM_ID };
+                        Box::pin(self.find_stream_length(stream)).await?
+                    }
                     // A commit has intervened, or a node is faulty. An honest node has the lowest length.
                     Ok(()) => {
                         answers.iter().map(|it| it.head.next_sequence).min().unwrap_or(min_length)
