@@ -10,8 +10,7 @@ answered 413, and the SDKs reported the committed entry as rejected.
 **Fix:** If an epoch has lowered the limit, they fetch the stream's length. Entries below it get the highest limit of all epochs. Such an entry
 cannot commit again, so it ends with its original position or with a conflict.
 
-**What remains:** A lagging node can still cause the rejection if the client is pinned to it, or if no quorum answers within 1 s. Rust's `append`,
-which cannot wait, knows only the length from when it opened the stream, if it knew the lower limit then.
+**Later:** A lagging node could still cause the rejection, which [a quorum's verdict](bug-lagging-node-rejected-repeat.md) has fixed.
 
 **See also:** [A gateway refused the repeat of another writer's entry above a lowered limit](bug-gateway-refused-a-repeat-above-a-lowered-limit.md).
 

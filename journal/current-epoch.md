@@ -1,0 +1,38 @@
+# Knowing that an epoch is current
+
+## Problem
+
+Keys, inbox pages, counts, bare hashes and block times have no proof. A client took them from `f + 1` voters of the newest epoch that it knew. That bound
+holds only while the epoch lasts. After the operators raised `max_faulty` from 1 to 2, two faulty nodes made an idle gateway pay one key three times, and made a
+follower skip a payment. One retired host key and two faulty nodes did the same with `max_faulty` unchanged. An answer that names its epoch does not help, because the liars write it.
+
+## Options
+
+The costs are counted from the protocol. None was timed.
+
+| Option | Cost at 7 / 100 nodes | Why not |
+|---|---|---|
+| Take each answer from a quorum | 5 / 67 searches instead of 3 / 34, and a connection to every voter | Key lookups already limit the peak |
+| Ask a quorum for epochs after each answer | 14 / 200 small requests per round or page | The same, and a client that reaches no quorum cannot append |
+| A lease from a quorum alone | 14 / 200 requests per process and second, also at the peak | The same clients fail, and busy processes keep all connections |
+| The signature covers the epoch | None | Changes execution, so it needs a format version. It covers keys, and no read |
+| **A recent certificate, or else that lease** | None for a busy client. One request for an idle client of a busy ledger. On an idle ledger, the lease | Chosen |
+
+## The rule
+
+After the `f + 1` answers have arrived, the client needs one of these. It asks again if the voters or `max_faulty` have changed by then.
+
+1. A verified certificate whose time is within 1 s of the client's clock. A quorum of that epoch has voted then, and honest voters vote for no new block after their epoch's end.
+2. A quorum of the newest known epoch that had no later epoch proof, in a query that started at most 1 s earlier. Each must also send its certificate, which a recovering node does not.
+
+A client that reaches no quorum asks one node for a commit, and so gets the first. The lease expires on the monotonic and on the wall clock, because the former stops in a suspension.
+
+So a client relies on an ended epoch for 1 s, plus what a leader can postdate a block, plus what the client's clock is behind. No client can avoid some interval, because
+an epoch can end while any confirmation is in transit. In the second case the quorum does not pass its read barrier: that would stall every follower and keyed writer during
+a leader change. It matters only if a whole quorum of the ended epoch is faulty, retired or cut off from the change, which exceeds the fault model.
+
+## What went wrong on the way
+
+- The first plan ran the confirmation beside the answers, to save a round trip. The lease must cover the time of the answers, and a fallback that started before a requested commit hung. It now follows them.
+- Receipt times are best effort in an outage. With the confirmation they would have waited for a quorum, so they still ask the known voters. Their block times are confirmed.
+- The mock ledger dates every block in 1970, so the test of a client without a quorum failed until its nodes committed a dated block on request.
