@@ -2,11 +2,14 @@
 //!
 //! A token locks its user after a few wrong PINs, so no refused PIN is sent again.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use cryptoki::error::{Error, RvError};
 use cryptoki::session::{Session, SessionState, UserType};
 use cryptoki::slot::TokenInfo;
+use nuvale_api::process_local::ProcessLocal;
+use parking_lot::Mutex;
 
 use crate::SignerError;
 use crate::module::convert_error;
@@ -16,6 +19,13 @@ use crate::module::convert_error;
 pub(crate) struct LoginState {
     accepted_pin: Option<String>,
     refused_pins: HashSet<String>,
+}
+
+pub(crate) fn get_login_state(token: &TokenInfo) -> Arc<Mutex<LoginState>> {
+    type StatesByToken = HashMap<[String; 4], Arc<Mutex<LoginState>>>;
+    static STATES: ProcessLocal<Mutex<StatesByToken>> = ProcessLocal::new();
+    let identity = [token.manufacturer_id(), token.model(), token.serial_number(), token.label()];
+    STATES.get_value().lock().entry(identity.map(String::from)).or_default().clone()
 }
 
 pub(crate) fn is_logged_in(session: &Session) -> Result<bool, SignerError> {

@@ -1,12 +1,12 @@
-//! A vendor's PKCS #11 library. Its initialization and its logins belong to the process, not to one key.
+//! A vendor's PKCS #11 library. Its initialization belongs to the process, not to one key.
 //!
 //! A call into the library can block forever, so each runs on a thread of its own, which nobody joins.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
+use std::sync::Once;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Function, Pkcs11};
@@ -16,7 +16,6 @@ use cryptoki_sys::{CK_FUNCTION_LIST, CK_RV, CK_SLOT_ID, CK_TOKEN_INFO, CKF_CLOCK
 use nuvale_api::process_local::ProcessLocal;
 use parking_lot::{Mutex, RwLock};
 
-use crate::login::LoginState;
 use crate::{SIGNATURE_TIMEOUT, SignerError};
 
 /// The wait for running calls before a new initialization. New calls wait meanwhile.
@@ -30,8 +29,6 @@ struct ProcessState {
     is_exiting: AtomicBool,
     /// By the address of the function list, which is the same for every path of one library.
     modules: Mutex<HashMap<usize, &'static Module>>,
-    /// By the token's manufacturer, model, serial number and label.
-    logins: Mutex<HashMap<[String; 4], Arc<Mutex<LoginState>>>>,
 }
 
 fn get_process_state() -> &'static ProcessState {
@@ -44,11 +41,6 @@ fn record_loaded_library(address: usize) -> bool {
     static ADDRESSES: Mutex<BTreeSet<usize>> = Mutex::new(BTreeSet::new());
     // A fork can copy the lock in its locked state.
     ADDRESSES.try_lock_for(DRAIN_TIMEOUT).is_none_or(|mut addresses| !addresses.insert(address))
-}
-
-pub(crate) fn get_login_state(token: &TokenInfo) -> Arc<Mutex<LoginState>> {
-    let identity = [token.manufacturer_id(), token.model(), token.serial_number(), token.label()];
-    get_process_state().logins.lock().entry(identity.map(String::from)).or_default().clone()
 }
 
 /// Refuses new calls of PKCS #11 libraries, and waits up to [`SIGNATURE_TIMEOUT`] for the running ones.

@@ -8,8 +8,8 @@ use cryptoki::session::Session;
 use cryptoki::slot::{Slot, TokenInfo};
 use nuvale_types::{PublicKey, Signature};
 
-use crate::login::is_logged_in;
-use crate::module::{Module, convert_error, get_login_state};
+use crate::login::{get_login_state, is_logged_in};
+use crate::module::{Module, convert_error};
 use crate::{Pkcs11Uri, SignerError};
 
 /// The DER encoding of the object identifier of Ed25519.

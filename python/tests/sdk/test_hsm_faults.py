@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from failure_support import expect_failure
 from hsm_support import SOFTHSM_PATH, create_member_key
 from support import BINARY, LocalCluster, run_command
 
@@ -183,3 +184,20 @@ def test_a_readable_pin_file_is_reported(run_program: RunProgram) -> None:
         connect(uri.replace("pin-value=4711", f"pin-source=file://localhost{os.getcwd()}/pin"))
     """
     run_program(program, expected_error="other users can read the secret")
+
+
+def test_known_issue_a_key_loads_after_a_login_that_never_returns(run_program: RunProgram) -> None:
+    output = run_program("""
+        from threading import Thread
+        Path("hung").touch()
+        def try_connect():
+            try: return bool(connect())
+            except nuvale.UnavailableError: return False
+        thread = Thread(target=try_connect)
+        thread.start()
+        wait_for_calls("hung", 1)
+        Path("hung").unlink()
+        print(try_connect())
+        thread.join()
+    """)
+    expect_failure(output == "True\n")

@@ -28,6 +28,12 @@ static void log_call(const char *line) {
     fclose(file);
 }
 
+static void hang_if_faulty(void) {
+    if (!has_fault("hung")) return;
+    log_call("hung");
+    for (;;) pause();
+}
+
 // Stands for a destructor that frees what a running call uses.
 static void check_exit(void) {
     if (running_signature_count > 0 && has_fault("slow")) abort();
@@ -61,6 +67,7 @@ static CK_RV get_token_info(CK_SLOT_ID slot, CK_TOKEN_INFO *info) {
 }
 
 static CK_RV log_in(CK_SESSION_HANDLE session, CK_USER_TYPE user, CK_BYTE *pin, CK_ULONG length) {
+    hang_if_faulty();
     CK_RV result = target->C_Login(session, user, pin, length);
     if (result == CKR_OK) log_call("accepted");
     if (result == CKR_PIN_INCORRECT) log_call("refused");
@@ -82,10 +89,7 @@ static CK_RV generate_key_pair(CK_SESSION_HANDLE session, CK_MECHANISM *mechanis
 static CK_RV sign_data(CK_SESSION_HANDLE session, CK_BYTE *data, CK_ULONG length,
                        CK_BYTE *signature, CK_ULONG *signature_length) {
     ++running_signature_count;
-    if (has_fault("hung")) {
-        log_call("hung");
-        for (;;) pause();
-    }
+    hang_if_faulty();
     if (signature && has_fault("slow")) {
         log_call("slow");
         usleep(100000);
