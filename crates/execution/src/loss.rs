@@ -100,7 +100,7 @@ pub struct SignedLoss {
 impl SignedLoss {
     /// Requires the signatures of a quorum.
     pub fn verify(&self, epochs: &EpochChain) -> Result<(), VerifyError> {
-        let committee = epochs.get_committee(self.declaration.epoch)?;
+        let committee = epochs.get_certifiers(self.declaration.epoch)?;
         committee
             .verify_operator_quorum(&self.declaration.encode_signed_bytes(), &self.signatures)?;
         self.verify_content(epochs)

@@ -34,8 +34,10 @@ pub(crate) fn check_dropped_keys(
     dropped_epoch: Epoch,
     next: &Configuration,
 ) -> Result<(), Refusal> {
-    let dropped =
-        (dropped_epoch.0..).map_while(|epoch| known_epochs.get_committee(Epoch(epoch)).ok());
+    // C12: a skipped epoch has the nodes of the known one before it.
+    let first_dropped = known_epochs.get_certifiers(dropped_epoch)?;
+    let later = known_epochs.iter_committees().filter(|it| it.epoch() > dropped_epoch);
+    let dropped = std::iter::once(&first_dropped).chain(later);
     let kept = dropped.flat_map(|committee| &committee.configuration().nodes).find_map(|old| {
         let mut nodes = next.iter_all_nodes();
         nodes.find(|node| node.enclave_key == old.enclave_key || node.host_key == old.host_key)

@@ -159,7 +159,7 @@ pub fn plan_recovery(
     })
 }
 
-/// Whether the nodes have ended the epoch at another checkpoint, so that the chain's record never committed.
+/// Whether the nodes may have ended the epoch at another checkpoint, so that the chain's record never committed.
 fn has_superseded_record(chain: &RebuiltChain, known_epochs: &EpochChain) -> bool {
     chain.find_pending_record().is_some_and(|record| {
         let plan = chain.build_plan(record.change.configuration.clone());
@@ -204,10 +204,13 @@ fn check_acceptance(causes: &[UnprovedTail], options: &PlanOptions<'_>) -> Resul
     cause.map_or(Ok(()), |cause| Err(Refusal::UnprovedTail(cause.clone())))
 }
 
-/// The known successor of the plan's epoch, if the plan starts another one.
+/// The successor of the plan's epoch, if it is known to have started and the plan may start another one.
+/// C12: `known_epochs` may skip it, and then shows no start with which the plan could agree.
 fn find_dropped_epoch(plan: &RecoveryPlan, known_epochs: &EpochChain) -> Option<Epoch> {
-    let known = known_epochs.get_committee(plan.header.epoch.next()).ok()?;
-    (known.genesis_block().checkpoint != plan.header.checkpoint).then(|| known.epoch())
+    let successor = plan.header.epoch.next();
+    let known_start = known_epochs.get_committee(successor).map(|it| it.genesis_block().checkpoint);
+    (successor <= known_epochs.current().epoch() && known_start != Ok(plan.header.checkpoint))
+        .then_some(successor)
 }
 
 /// A node that the plan removes cannot start, so it gives no other node its blocks or a snapshot.
