@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use nuvale_types::generate_random_bytes;
@@ -37,10 +37,18 @@ pub fn replace_file_with_mode(path: &Path, mode: u32, content: &[u8]) -> io::Res
     replace_atomically(path, |temporary_path| write_new_file(temporary_path, mode, content))
 }
 
-pub(crate) fn replace_atomically(
-    path: &Path,
-    write: impl FnOnce(&Path) -> io::Result<()>,
-) -> io::Result<()> {
+/// Like [`replace_file`], with the mode 0644 whatever the umask, for a file that other users' nodes read.
+pub fn replace_public_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    replace_atomically(path, |temporary_path| {
+        let mut file =
+            File::options().write(true).create_new(true).mode(0o644).open(temporary_path)?;
+        // Some file systems have no modes.
+        file.set_permissions(fs::Permissions::from_mode(0o644)).ok();
+        file.write_all(content).and_then(|()| file.sync_all())
+    })
+}
+
+fn replace_atomically(path: &Path, write: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
     let path = &resolve_symbolic_links(path)?;
     let temporary_path = generate_temporary_path(path);
     write(&temporary_path)
@@ -129,7 +137,7 @@ pub fn create_file(path: &Path, mode: u32, content: &[u8]) -> io::Result<()> {
     sync_path(&directory)
 }
 
-pub(crate) fn write_new_file(path: &Path, mode: u32, content: &[u8]) -> io::Result<()> {
+fn write_new_file(path: &Path, mode: u32, content: &[u8]) -> io::Result<()> {
     let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
     // A partial file would make every repetition fail.
     file.write_all(content)

@@ -6,7 +6,6 @@ mod errno;
 pub mod json;
 mod status;
 
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -19,9 +18,8 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::durable::{
     create_directories, create_directories_with_mode, create_file, rename_durably, replace_file,
-    replace_file_with_mode, resolve_symbolic_links, sync_parent, sync_path,
+    replace_file_with_mode, replace_public_file, resolve_symbolic_links, sync_parent, sync_path,
 };
-use crate::durable::{replace_atomically, write_new_file};
 pub use crate::errno::{is_media_error, is_out_of_space, is_resource_exhaustion};
 use crate::json::parse_json;
 pub use crate::status::FileStatus;
@@ -152,15 +150,10 @@ pub fn replace_json_file(path: &Path, content: &impl Serialize) -> Result<(), Fi
     replace().map_err(|error| FileError::new(path, error))
 }
 
-/// Like [`replace_json_file`], with the mode 0644 whatever the umask, for a file that other users' nodes read.
+/// Like [`replace_public_file`], with `content` as JSON.
 pub fn replace_public_json_file(path: &Path, content: &impl Serialize) -> Result<(), FileError> {
-    let write = |temporary_path: &Path| {
-        write_new_file(temporary_path, 0o644, &serde_json::to_vec(content)?)?;
-        // Some file systems have no modes.
-        fs::set_permissions(temporary_path, fs::Permissions::from_mode(0o644)).ok();
-        Ok(())
-    };
-    replace_atomically(path, write).map_err(|error| FileError::new(path, error))
+    let replace = || replace_public_file(path, &serde_json::to_vec(content)?);
+    replace().map_err(|error| FileError::new(path, error))
 }
 
 fn write_toml_file(

@@ -2,6 +2,7 @@
 
 use nuvale_storage::{ArchiveFault, ArchiveOptions, initialize_archive};
 use nuvale_types::NodeId;
+use rustix::fs::Mode;
 
 use crate::exit::{UnavailableError, UsageError};
 use crate::options::ClusterOption;
@@ -37,6 +38,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Command::Init { cluster, node_id, url } = arguments.command;
     let ledger_id = cluster.load_epochs()?.current().ledger_id();
     let options = ArchiveOptions::new(url, ArchiveOptions::format_node_name(node_id));
+    // The objects have no secret, and the node may have another user than this command.
+    rustix::process::umask(Mode::WGRP | Mode::WOTH);
     let instance_id =
         initialize_archive(ledger_id, &options).map_err(|error| match error.fault {
             ArchiveFault::Foreign => anyhow::Error::from(error),

@@ -2,11 +2,12 @@
 
 use anyhow::{Context, ensure};
 use nuvale_api::epoch_file::read_epochs;
-use nuvale_api::files::replace_file_with_mode;
+use nuvale_api::files::replace_public_file;
 use nuvale_node::{format_blocked_keys, get_blocked_key_file, read_blocked_keys};
 use nuvale_types::{Digest, NodeId};
 
 use super::configuration::{parse_key, parse_role};
+use crate::commands::service_user::check_node_access;
 use crate::exit::ClassifyError;
 use crate::options::ClusterDirectoryOption;
 use crate::output::{print_line, print_progress};
@@ -63,8 +64,12 @@ pub fn run(Arguments { cluster, node_id, undo, targets }: &Arguments) -> anyhow:
         }
     }
     if !targets.is_empty() {
-        replace_file_with_mode(&path, 0o644, format_blocked_keys(&keys).as_bytes())
+        replace_public_file(&path, format_blocked_keys(&keys).as_bytes())
             .with_context(|| format!("cannot write {path:?}"))?;
+    }
+    if path.exists() {
+        check_node_access(&directory.get_host_key_file(*node_id), &path)
+            .context("the node does not apply the file, and cannot restart until it can read it")?;
     }
     keys.iter().try_for_each(print_line)
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io;
-use std::os::unix::fs::{MetadataExt, lchown};
+use std::os::unix::fs::{MetadataExt, fchown, lchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
@@ -215,7 +215,9 @@ fn activate_next_keys(location: &NodeLocation) -> anyhow::Result<()> {
     let existing_directory = counter_directory.ancestors().find(|path| path.exists());
     let replace_keys = || {
         existing_directory.map_or(Ok(()), |it| inherit_owner(&counter_directory, it))?;
+        copy_ownership(&enclave_file, &next_enclave_file)?;
         if replaces_host_key {
+            copy_ownership(&host_file, &next_host_file)?;
             fs::rename(&next_host_file, &host_file)?;
         }
         rename_durably(&next_enclave_file, &enclave_file)
@@ -295,4 +297,17 @@ fn inherit_owner(counter_directory: &Path, existing_directory: &Path) -> io::Res
         }
     }
     Ok(())
+}
+
+/// Gives a next key that root has created the owner and the mode of the key that it replaces, if any.
+fn copy_ownership(key_file: &Path, next_key_file: &Path) -> io::Result<()> {
+    let next_key = fs::File::open(next_key_file)?;
+    match fs::metadata(key_file) {
+        Ok(key) if next_key.metadata()?.uid() == 0 && (key.uid(), key.gid()) != (0, 0) => {
+            fchown(&next_key, Some(key.uid()), Some(key.gid()))?;
+            next_key.set_permissions(key.permissions())?;
+            next_key.sync_all()
+        }
+        _ => Ok(()),
+    }
 }

@@ -28,6 +28,7 @@ mod prove;
 mod read;
 mod receipt;
 mod recovery;
+mod service_user;
 mod statement;
 mod status;
 mod verify;

@@ -18,6 +18,7 @@ use nuvale_types::{Committee, Epoch, EpochChain, EpochProof, Height, NodeId};
 
 use super::counter::load_counter;
 use crate::commands::node::NodeLocation;
+use crate::commands::service_user::check_node_user;
 use crate::exit::ClassifyError;
 use crate::output::{print_progress, start_progress_counter};
 
@@ -51,6 +52,7 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
     let (directory, node_id) = (location.get_directory(), location.node_id);
     let genesis = read_cluster_file(directory.get_cluster_file()).or_usage_error()?;
     let host_key = read_key_file(directory.get_host_key_file(node_id)).or_usage_error()?;
+    check_node_user(location).or_usage_error()?;
     if !skip_archive {
         print_progress(format_args!(
             "reading the log of node {node_id}; an unreachable archive delays that by \

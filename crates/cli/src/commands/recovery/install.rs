@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use nuvale_api::epoch_file::{get_epoch_file, get_planned_snapshot_file, get_recovery_block_file};
-use nuvale_api::files::{ClusterDirectory, replace_file_with_mode, replace_public_json_file};
+use nuvale_api::files::{
+    ClusterDirectory, replace_file_with_mode, replace_public_file, replace_public_json_file,
+};
 use nuvale_execution::FullBlock;
 use nuvale_node::get_installed_loss_file;
 use nuvale_types::encoding::encode;
@@ -70,7 +72,7 @@ pub fn install_plan(options: &ProposalOptions) -> anyhow::Result<()> {
 fn install_loss(proposal: &Proposal, cluster_file: &Path) -> anyhow::Result<()> {
     let Some(loss) = proposal.find_signed_loss()? else { return Ok(()) };
     let path = get_installed_loss_file(cluster_file, loss.declaration.compute_digest());
-    replace_file_with_mode(&path, 0o644, &encode(loss))
+    replace_public_file(&path, &encode(loss))
         .with_context(|| format!("cannot save the signed loss in {path:?}"))
 }
 

@@ -1,5 +1,7 @@
 //! `nuvale wipe`: erases a node's copy of the ledger once enough others are verified (J5).
 
+mod dropped_blocks;
+
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -14,7 +16,9 @@ use nuvale_storage::{LockedDirectory, find_ledger_id, read_archive_id};
 use nuvale_types::{LedgerId, NodeId};
 use rustix::process::{Pid, Signal, kill_process};
 
+use self::dropped_blocks::DroppedBlockCheck;
 use super::node::NodeLocation;
+use crate::commands::service_user::check_node_user;
 use crate::exit::ClassifyError;
 use crate::key_option::KeyOption;
 use crate::options::TimeoutOption;
@@ -42,13 +46,16 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (node_id, path) = (arguments.location.node_id, arguments.location.get_data_directory()?);
+    check_node_user(&arguments.location).or_usage_error()?;
     let client = create_client(&arguments).or_usage_error()?;
     check_directory(&path, client.cluster().get_epochs().ledger_id()).or_usage_error()?;
     let directory = LockedDirectory::try_lock(&path).or_usage_error()?;
     if !directory.as_ref().map_or(Ok(false), LockedDirectory::finish_wipe)? {
         // A node may start during the verification.
         drop(directory);
-        let directory = check_other_copies(&client, node_id, &path).await?;
+        let cluster_file = arguments.location.get_directory().get_cluster_file();
+        let dropped_blocks = DroppedBlockCheck::new(cluster_file, path.clone());
+        let directory = check_other_copies(&client, node_id, &path, dropped_blocks).await?;
         // R2: the counter stays, and the log no longer has the blocks that it has voted for.
         let marker_file = get_restore_marker_file(&path);
         replace_file(&marker_file, &[])
@@ -86,6 +93,7 @@ async fn check_other_copies(
     client: &Client,
     node_id: NodeId,
     path: &Path,
+    mut dropped_blocks: DroppedBlockCheck,
 ) -> anyhow::Result<LockedDirectory> {
     let archive_id = read_archive_id(path)
         .context("cannot identify the node's archive: set the node's AWS_ variables")
@@ -102,9 +110,16 @@ async fn check_other_copies(
         ));
     }
     result.context("nothing was erased")?;
+    let get_epochs = || client.cluster().get_epochs();
+    // The scan can take hours. A further round learns the epochs and verifies the entries of that time.
+    if dropped_blocks.scan_segments(&get_epochs()).context("nothing was erased")? {
+        check.verify_other_copies(is_running).await.context("nothing was erased")?;
+        dropped_blocks.check_blocks(&get_epochs()).context("nothing was erased")?;
+    }
     let directory = stop_node(path).await?;
-    let result = check.confirm_other_copies().await;
-    result.with_context(|| format!("nothing was erased, and node {node_id} is stopped"))?;
+    let result = check.confirm_other_copies().await.map_err(anyhow::Error::from);
+    (result.and_then(|()| dropped_blocks.check_blocks(&get_epochs())))
+        .with_context(|| format!("nothing was erased, and node {node_id} is stopped"))?;
     Ok(directory)
 }
 

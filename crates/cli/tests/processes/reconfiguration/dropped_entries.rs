@@ -1,0 +1,88 @@
+//! J5: `nuvale wipe` keeps a log with entries that a recovery has dropped.
+
+use std::fs;
+use std::path::PathBuf;
+
+use nuvale_storage::{LogItem, LogOffset, LogReader};
+use nuvale_testkit::local_cluster::StatePart;
+use nuvale_types::{Epoch, NodeId};
+
+use super::disaster::install_plan;
+use super::lost_state::{check_export, invoke_export};
+use crate::support::{TIMEOUT, TestCluster};
+use crate::wipe::invoke_wipe;
+
+const SURVIVOR_ID: NodeId = NodeId(0);
+const RETURNING_ID: NodeId = NodeId(3);
+const DROPPED_PAYLOAD: &str = "acknowledged after the survivor has stopped";
+
+/// The plan has only the report of `SURVIVOR_ID`, which precedes `DROPPED_PAYLOAD`. With `drops_epoch`, that
+/// entry is in a later epoch than the report.
+async fn recover_with_dropped_entry(drops_epoch: bool) -> TestCluster {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.append_lines(0, "kept").await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster.stop_nodes(&[SURVIVOR_ID]).await.unwrap();
+    if drops_epoch {
+        cluster.prepare_change("--revoke member:3").await;
+        cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
+    }
+    // The quorum needs the vote of `RETURNING_ID`, so its log has the entry.
+    cluster.append_lines(1, DROPPED_PAYLOAD).await;
+    cluster.kill_all_nodes();
+    fs::remove_file(cluster.resolve_path("cluster.epochs.json")).ok();
+    check_export(invoke_export(&cluster, SURVIVOR_ID, ""), None).await;
+    let edits = cluster.generate_nodes(&[4, 5, 6]).await
+        + " --replace 1=4 --replace 2=5 --replace 3=6 --accept-unproved-tail";
+    install_plan(&cluster, &["0.report".into()], &edits).await;
+    cluster.start_and_wait().await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster
+}
+
+fn get_segment_path(cluster: &TestCluster, node_id: NodeId) -> PathBuf {
+    cluster.get_state_path(node_id, StatePart::Data).join("log/0000000000.segment")
+}
+
+async fn assert_wipe_is_refused(cluster: &TestCluster) {
+    let key_file = cluster.resolve_path("operators/0.key");
+    let wipe = invoke_wipe(cluster, RETURNING_ID, "60s").with_path("--key", key_file);
+    wipe.expect_error(1, "which a recovery may have dropped").await;
+    let bytes = fs::read(get_segment_path(cluster, RETURNING_ID)).unwrap();
+    assert!(memchr::memmem::find(&bytes, DROPPED_PAYLOAD.as_bytes()).is_some());
+}
+
+#[tokio::test]
+async fn a_log_with_a_dropped_entry_is_not_wiped_and_that_of_the_survivor_is() {
+    let cluster = recover_with_dropped_entry(false).await;
+    assert_wipe_is_refused(&cluster).await;
+
+    // A node acknowledges an entry before it logs the certificate.
+    let path = get_segment_path(&cluster, RETURNING_ID);
+    let log = LogReader::open(&cluster.get_state_path(RETURNING_ID, StatePart::Data)).unwrap();
+    let block_end = log.scan(LogOffset::START).find_map(|item| match item.unwrap() {
+        LogItem::Record(record) => memchr::memmem::find(&record.body, DROPPED_PAYLOAD.as_bytes())
+            .map(|_| record.extent.get_end().byte as usize),
+        _ => None,
+    });
+    fs::write(&path, &fs::read(&path).unwrap()[..block_end.unwrap()]).unwrap();
+    assert_wipe_is_refused(&cluster).await;
+
+    fs::remove_file(cluster.resolve_path("cluster.recovery-0.blocks")).unwrap();
+    invoke_wipe(&cluster, SURVIVOR_ID, "60s").run().await.expect_exit_code(0);
+    assert!(!get_segment_path(&cluster, SURVIVOR_ID).exists());
+}
+
+/// Zeros replace the blocks of epoch 0, which a node that has joined in the dropped epoch lacks too.
+#[tokio::test]
+async fn a_log_with_only_blocks_of_a_dropped_epoch_is_not_wiped() {
+    let cluster = recover_with_dropped_entry(true).await;
+    let log = LogReader::open(&cluster.get_state_path(RETURNING_ID, StatePart::Data)).unwrap();
+    let mut headers = log.scan(LogOffset::START).into_headers().map(Result::unwrap);
+    let (offset, _) = headers.find(|(_, header)| header.epoch == Epoch(1)).unwrap();
+    let path = get_segment_path(&cluster, RETURNING_ID);
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[LogOffset::START.byte as usize..offset.byte as usize].fill(0);
+    fs::write(path, bytes).unwrap();
+    assert_wipe_is_refused(&cluster).await;
+}
