@@ -120,8 +120,9 @@ impl IndexFiles {
         match self.tiers.open_local(file, flags) {
             Err(error) if error.is_not_found() && is_archived => Ok(()),
             local => {
+                let local = local?;
                 unsynced_files.insert(file);
-                change(local?)
+                change(local)
             }
         }
     }
@@ -206,5 +207,26 @@ impl IndexFiles {
         file::sync_directory(&self.directory)?;
         unsynced_files.clear();
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_types::LedgerId;
+
+    use super::*;
+    use crate::StorageOptions;
+    use crate::layout::LogPart;
+
+    /// A dangling symbolic link simulates a file system without free inodes.
+    #[test]
+    fn a_file_whose_creation_has_failed_needs_no_sync() {
+        let (root, options) = (tempfile::tempdir().unwrap(), StorageOptions::default());
+        let (segments, _) =
+            SegmentDirectory::open(root.path(), LogPart::First, LedgerId::ZERO, &options).unwrap();
+        let files = IndexFiles::open(&segments).unwrap();
+        std::os::unix::fs::symlink("absent/table", files.get_path(TableId::Blocks, 0)).unwrap();
+        files.write_pages(TableId::Blocks, 0, &[Arc::from([1])]).unwrap_err();
+        files.sync().unwrap();
     }
 }

@@ -213,8 +213,11 @@ impl Ledger {
         height: Height,
     ) -> Result<(&Self, Range<u64>), StorageError> {
         let store = self.find_store_of(epoch, height)?;
-        let rows = store.index.read().get_block_rows(epoch).expect("the epoch has a block");
-        Ok((store, rows.start + height.0 - 1..rows.end))
+        let rows = store.index.read().get_block_rows(epoch).unwrap_or_default();
+        match (1..=rows.end - rows.start).contains(&height.0) {
+            true => Ok((store, rows.start + height.0 - 1..rows.end)),
+            false => Err(StorageError::MissingHistory),
+        }
     }
 
     /// The row of a committed block that this store's log has.

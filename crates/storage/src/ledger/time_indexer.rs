@@ -64,13 +64,26 @@ impl Ledger {
 
     /// T3: the leaves below this size have final times. Fails while the index lacks a committed header.
     pub fn get_dated_size(&self) -> Result<u64, StorageError> {
-        self.read_time_index(TimeIndex::get_dated_size)
+        let committed_size = self.index.read().size();
+        Ok(self.read_time_index(TimeIndex::get_dated_size)?.min(committed_size))
     }
 
-    /// The runs of at least the first `size` leaves.
+    /// The runs of at least the first `size` leaves. The index may be ahead of the log, so they are cut to
+    /// the committed blocks.
     pub(super) fn list_runs(&self, size: u64) -> Result<Vec<Run>, StorageError> {
-        let runs =
-            |index: &TimeIndex| (size <= index.get_dated_size()).then(|| index.runs().to_vec());
+        // In this order, the heights cover every position.
+        let committed_size = self.index.read().size();
+        let last_heights = self.list_last_heights();
+        let cut_run = |run: &Run| {
+            let (mut run, last_height) = (run.clone(), last_heights.get(run.epoch.0 as usize)?);
+            run.heights.end = run.heights.end.min(last_height + 1);
+            run.positions.end = run.positions.end.min(committed_size);
+            (run.positions.start < committed_size).then_some(run)
+        };
+        let runs = |index: &TimeIndex| {
+            let runs = index.runs().iter().map_while(cut_run);
+            (size <= index.get_dated_size()).then(|| runs.collect())
+        };
         self.read_time_index(runs)?.ok_or(StorageError::IncompleteTimeIndex)
     }
 

@@ -86,7 +86,7 @@ impl LedgerReader<'_> {
         if time_ms <= run.first_ms || run.positions.is_empty() {
             return Ok(run.positions.start);
         }
-        if time_ms > run.last_ms {
+        if time_ms > run.last_ms || run.heights.is_empty() && !run.is_lost {
             return Ok(run.positions.end);
         }
         if run.is_lost {

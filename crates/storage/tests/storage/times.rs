@@ -429,3 +429,32 @@ fn entries_of_different_views_share_no_certificate() {
         );
     }
 }
+
+/// A node on a full disk commits in memory, and saves the index in the reserve.
+#[test]
+fn an_index_that_is_ahead_of_the_log_gives_the_times_of_the_logged_blocks() {
+    for logged_count in [1, 20, 57] {
+        let (history, leaf_times_ms) = build_history(0..90);
+        let (logged, unlogged) = history.commits.split_at(logged_count);
+        let directory = tempfile::tempdir().unwrap();
+        TestNode::open(directory.path(), build_options()).commit(logged);
+        let backup = copy_directory(directory.path());
+        let mut node = TestNode::open(directory.path(), build_options());
+        node.commit(unlogged);
+        wait_for_block_times(&node.storage.ledger, leaf_times_ms.len() as u64);
+        drop(node);
+        fs::copy(directory.path().join("index/times"), backup.path().join("index/times")).unwrap();
+
+        let mut node = TestNode::open(backup.path(), build_options());
+        let (reader, size) = (node.storage.ledger.get_reader(), node.get_size());
+        for since_ms in 0..100 {
+            let start = leaf_times_ms.partition_point(|it| *it < since_ms) as u64;
+            let ranges = reader.find_positions(since_ms..u64::MAX, size).unwrap();
+            assert!(ranges.into_iter().flatten().eq(start..size), "since_ms is {since_ms}");
+        }
+        assert_eq!(node.storage.ledger.get_dated_size().unwrap(), size);
+        reader.list_block_spans([size]).unwrap_err();
+        node.commit(unlogged);
+        assert_searches(&node.storage.ledger, &leaf_times_ms);
+    }
+}
