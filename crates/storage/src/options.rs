@@ -32,6 +32,8 @@ pub struct StorageOptions {
     /// Bounds the local disk use. It is off because only the operator can name a store. Turn it on
     /// before the ledger outgrows the disk: see `journal/archive.md`.
     pub archive: Option<ArchiveOptions>,
+    /// Without `archive`: where archived files are read if they are no longer at the manifest's URL.
+    pub moved_archive_url: Option<String>,
     pub replay_progress: Arc<ReplayProgress>,
     /// Opening a log that has lost records fails with [`StorageError::LostRecords`], and changes neither
     /// the log nor what shows the loss. Any other log keeps its torn tail and its recorded end, because the
@@ -39,7 +41,8 @@ pub struct StorageOptions {
     pub refuses_lost_records: bool,
     /// By default none, because the caller must handle [`crate::Storage::deferred_replays`].
     pub deferrable_parts: DeferrableParts,
-    /// Defers a replay after one retry of a read of the archive, instead of after one timeout. It is off
+    /// Defers a replay after one retry of a read of the archive, instead of after one timeout, and
+    /// fails one that cannot be deferred. It is off
     /// because a brief outage then omits a whole part: see
     /// `journal/bugs/bug-export-waited-for-deferred-history.md`.
     pub defers_after_one_retry: bool,
@@ -64,6 +67,7 @@ impl Default for StorageOptions {
             max_queued_repairs: 1 << 16,
             page_io: Arc::new(SystemPageIo),
             archive: None,
+            moved_archive_url: None,
             replay_progress: Arc::default(),
             refuses_lost_records: false,
             deferrable_parts: DeferrableParts::None,

@@ -36,9 +36,7 @@ impl Catalog {
             LogRecord::Block(block) => {
                 let key = (block.block.header.epoch, block.id.height, block.id.digest);
                 self.blocks.insert(key, extent);
-                let batches = block.batches.iter().map(|batch| batch.header());
-                let version = block.block.header.compute_reader_version(batches);
-                self.reader_version = self.reader_version.max(version);
+                self.reader_version = self.reader_version.max(compute_reader_version(block));
             }
             LogRecord::LastVote(proof) => {
                 self.last_votes.insert_proof(proof.clone());
@@ -80,4 +78,8 @@ impl Catalog {
     pub fn get_lowest_offset(&self) -> Option<LogOffset> {
         self.blocks.values().map(|extent| extent.offset).min()
     }
+}
+
+pub(super) fn compute_reader_version(block: &FullBlock) -> FormatVersion {
+    block.block.header.compute_reader_version(block.batches.iter().map(|batch| batch.header()))
 }

@@ -73,6 +73,7 @@ impl Log {
         if !is_read_only {
             segments.truncate(end)?;
             ignore_full_disk(write_end_file(&segments, end))?;
+            ignore_full_disk(segments.raise_first_header_version())?;
         }
         let open_segments = Arc::new(OpenSegments::new(segments.clone()));
         let durable_end = Arc::new(Mutex::new(end));

@@ -33,6 +33,10 @@ impl LogOffset {
         Self { segment, byte: SEGMENT_HEADER_BYTES as u32 }
     }
 
+    pub(crate) fn is_segment_start(self) -> bool {
+        self == Self::from_segment(self.segment)
+    }
+
     /// Whether a log that ends here is a complete history, which a joined part continues. Its last
     /// segment has only an empty padding record.
     pub fn is_history_end(self) -> bool {

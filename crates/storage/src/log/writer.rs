@@ -8,6 +8,7 @@ use crossbeam_channel::Receiver;
 use nuvale_execution::LogRecord;
 use nuvale_types::FormatVersion;
 
+use super::catalog::compute_reader_version;
 use super::end_file::start_end_recorder;
 use super::preallocator::Preallocator;
 use super::segment::PROBED_SEGMENT_COUNT;
@@ -24,6 +25,8 @@ pub struct LogWriter {
     log: Arc<Log>,
     end: LogOffset,
     segment_bytes: u32,
+    /// At most the version in the header of the segment of `end`, once that has a record.
+    segment_version: FormatVersion,
     worker: Worker<Append>,
     /// The records of [`Self::migrate_records`], which `on_durable` does not count.
     migrated_count: Arc<AtomicU64>,
@@ -59,7 +62,16 @@ impl LogWriter {
             drop(end_recorder);
         })?;
         let (end, segment_bytes) = (log.get_durable_end(), options.segment_bytes);
-        Ok(Self { end, log, segment_bytes, worker, migrated_count, migration_done })
+        let segment_version = log.segments.find_header_version(end.segment)?.unwrap_or_default();
+        Ok(Self {
+            end,
+            log,
+            segment_bytes,
+            segment_version,
+            worker,
+            migrated_count,
+            migration_done,
+        })
     }
 
     /// Appends `records` that an earlier release has left outside the log, and waits until they are durable.
@@ -79,10 +91,16 @@ impl LogWriter {
         assert!(!self.log.is_read_only, "a read-only log takes no appends");
         let mut append = Append::with_capacity(records.len());
         for record in records {
+            // C11: a backup has only segments, so a reader must pass a header with the block's version.
+            if let LogRecord::Block(block) = &record
+                && !self.end.is_segment_start()
+                && compute_reader_version(block) > self.segment_version
+            {
+                self.start_next_segment(&mut append);
+            }
             self.assign_extent(RecordContent::Record(record), &mut append);
             if self.end.byte >= self.segment_bytes {
-                self.assign_extent(RecordContent::Seal, &mut append);
-                self.end = LogOffset::from_segment(self.end.segment + 1);
+                self.start_next_segment(&mut append);
             }
         }
         if !append.is_empty() {
@@ -95,8 +113,7 @@ impl LogWriter {
     pub(crate) fn seal_segment(&mut self) -> LogOffset {
         let (padding, mut append) = (RecordContent::Padding { body_bytes: 0 }, Append::new());
         if !self.end.is_history_end() {
-            self.assign_extent(RecordContent::Seal, &mut append);
-            self.end = LogOffset::from_segment(self.end.segment + 1);
+            self.start_next_segment(&mut append);
             self.assign_extent(padding, &mut append);
             self.worker.sender.send(append).ok();
         }
@@ -108,12 +125,20 @@ impl LogWriter {
         self.worker.close_channel();
     }
 
+    fn start_next_segment(&mut self, append: &mut Append) {
+        self.assign_extent(RecordContent::Seal, append);
+        self.end = LogOffset::from_segment(self.end.segment + 1);
+    }
+
     fn assign_extent(&mut self, content: RecordContent, append: &mut Append) {
         let extent = Extent { offset: self.end, length: content.get_length() as u32 };
         if let RecordContent::Record(record) = &content {
             let mut catalog = self.log.catalog.lock();
             catalog.insert(record, extent);
             self.log.segments.raise_reader_version(catalog.reader_version);
+        }
+        if self.end.is_segment_start() {
+            self.segment_version = self.log.segments.get_reader_version();
         }
         self.end = extent.get_end();
         append.push((extent, content));

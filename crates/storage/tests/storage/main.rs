@@ -21,6 +21,7 @@ mod log_gaps;
 mod lost_files;
 mod lost_ranges;
 mod many_streams;
+mod reader_versions;
 mod reads;
 mod receipt_certificates;
 mod slow_disk;
