@@ -225,7 +225,8 @@ pub async fn read_stream(
             return prove_page(reader, &prefix);
         }
         match prove_page(reader.without_archive(), &prefix) {
-            Err(StorageError::MissingHistory) => {
+            // J7: no node can prove a head whose block is in a signed loss.
+            Err(StorageError::MissingHistory | StorageError::DamagedBlock { .. }) => {
                 let StreamHead { next_sequence, last_leaf_hash } =
                     reader.ledger().get_stream_head(stream);
                 let last_leaf_hash = encode_hashes(&[last_leaf_hash]);

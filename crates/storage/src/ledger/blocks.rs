@@ -150,6 +150,7 @@ impl Ledger {
     }
 
     /// Returns the verified headers of one or more of the first `heights`, which must be committed.
+    /// The list ends before a damaged one.
     pub(super) fn read_headers(
         &self,
         epoch: Epoch,
@@ -178,7 +179,10 @@ impl Ledger {
                 store.report_damaged_block(first_row + index as u64, rows[index].extent.offset)
             })
         };
-        store.log.read_extents(&extents)?.into_iter().enumerate().map(decode_header).collect()
+        let mut results =
+            store.log.read_extents(&extents)?.into_iter().enumerate().map(decode_header);
+        let first = results.next().expect("a committed block has a row")?;
+        Ok(std::iter::once(first).chain(results.map_while(Result::ok)).collect())
     }
 
     /// The certificate of the block of `header`, if a part of the history ends with that block. No later

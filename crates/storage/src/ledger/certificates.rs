@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use nuvale_execution::{BlockKey, get_next_key};
 use nuvale_types::encoding::decode;
-use nuvale_types::{Block, Certificate, Header, Justification, Position};
+use nuvale_types::{Block, Certificate, Header, Height, Justification, Position};
 
 use super::block_search::search_range;
 use super::{BlockPage, Ledger, LedgerReader};
@@ -28,6 +29,12 @@ pub struct CertifiedGroup {
     pub size: u64,
     /// Of the block that appended the first entry.
     pub first_header: Header,
+}
+
+/// Whether a read of a lost block can fail with `error`.
+fn is_unreadable(error: &StorageError) -> bool {
+    matches!(error, StorageError::MissingHistory | StorageError::DamagedBlock { .. })
+        || error.is_archive_damage()
 }
 
 impl LedgerReader<'_> {
@@ -75,7 +82,8 @@ impl LedgerReader<'_> {
         })
     }
 
-    /// The committed headers below `header`, descending to the parent of `first`. Empty if they are many.
+    /// The committed headers below `header`, descending to the parent of `first`. Empty if they are many,
+    /// or if one is lost.
     pub fn list_ancestor_headers(
         self,
         header: &Header,
@@ -89,7 +97,15 @@ impl LedgerReader<'_> {
         let headers = std::iter::once(parent)
             .chain(self.iter_headers_at(first.epoch, first.height))
             .take(distance as usize + 1);
-        let mut headers = headers.collect::<Result<Vec<_>, _>>()?;
+        let is_lost = |height| self.is_block_lost((first.epoch, Height(height)));
+        let mut headers = match headers.collect::<Result<Vec<_>, _>>() {
+            Err(error)
+                if is_unreadable(&error) && (first.height.0 - 1..header.height.0).any(is_lost) =>
+            {
+                Vec::new()
+            }
+            headers => headers?,
+        };
         headers.reverse();
         Ok(headers)
     }
@@ -105,22 +121,70 @@ impl LedgerReader<'_> {
         };
         // Taken first, so that the search below passes every block before it.
         let newest = self.ledger.get_certificate().expect("an entry is committed");
-        let mut previous_prepared = None;
-        for header in self.iter_headers_at(block.epoch, block.height) {
-            let header = header?;
-            if previous_prepared.replace(header.prepared) != Some(header.prepared)
-                && header.prepared.checkpoint.size > position
-                && let Some(certificate) = self.read_justification(&header)?.filter(covers_position)
-            {
-                return Ok(certificate);
-            }
-            if let Some(certificate) =
-                self.read_certificates_after(&header)?.into_iter().find(covers_position)
-            {
-                return Ok(certificate);
+        let (mut previous, mut headers) = (None, self.iter_headers_at(block.epoch, block.height));
+        while let Some(header) = headers.next() {
+            let result = header.and_then(|header| {
+                let is_new = previous
+                    .replace(header)
+                    .is_none_or(|it: Header| it.prepared != header.prepared);
+                self.find_certificate_at(
+                    &header,
+                    is_new && header.prepared.checkpoint.size > position,
+                    covers_position,
+                )
+            });
+            match result {
+                Ok(None) => {}
+                Ok(Some(certificate)) => return Ok(certificate),
+                // J7: no node has the certificates in a signed loss, so the first one after it is the earliest.
+                Err(error) if is_unreadable(&error) => {
+                    let loss_end = previous.take().and_then(|last| self.find_loss_end(&last));
+                    let (epoch, height) = loss_end.ok_or(error)?;
+                    headers = self.iter_headers_at(epoch, height);
+                }
+                Err(error) => return Err(error),
             }
         }
         Ok(newest.as_shared().clone())
+    }
+
+    /// The first that `covers_position` of the block's justification, if it `reads_justification`, and of the
+    /// certificate records after the block.
+    fn find_certificate_at(
+        self,
+        header: &Header,
+        reads_justification: bool,
+        covers_position: impl Fn(&Arc<Certificate>) -> bool,
+    ) -> Result<Option<Arc<Certificate>>, StorageError> {
+        if reads_justification {
+            match self.read_justification(header) {
+                Ok(Some(certificate)) if covers_position(&certificate) => {
+                    return Ok(Some(certificate));
+                }
+                Err(error)
+                    if !is_unreadable(&error)
+                        || !self.is_block_lost((header.epoch, header.prepared.height)) =>
+                {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
+        let certificates = self.read_certificates_after(header)?.into_iter();
+        Ok(certificates
+            .chain(self.ledger.find_history_end_certificate(header))
+            .find(covers_position))
+    }
+
+    fn is_block_lost(self, block: BlockKey) -> bool {
+        self.ledger.get_lost_ranges().contains_block(block)
+    }
+
+    /// The first block after the signed loss that has the block of `header` or the next one.
+    fn find_loss_end(self, header: &Header) -> Option<BlockKey> {
+        let (lost, block) = (self.ledger.get_lost_ranges(), (header.epoch, header.height));
+        let mut ranges = lost.get_blocks().iter();
+        ranges.find(|it| it.start <= get_next_key(block) && block < it.end).map(|it| it.end)
     }
 
     fn get_claimed_size(self, certificate: &Certificate) -> u64 {

@@ -183,9 +183,33 @@ impl LedgerReader<'_> {
         heights: Range<u64>,
         is_reached: impl Fn(&Header) -> bool,
     ) -> Result<u64, StorageError> {
-        self.search_local_first(heights, |reader, height| {
+        let probe_height = |reader: Self, height| {
             Ok(is_reached(&reader.get_first_header(epoch, height..height + 1)?))
-        })
+        };
+        let error = match self.search_local_first(heights.clone(), probe_height) {
+            Err(error) if !matches!(error, StorageError::Interrupted) => error,
+            result => return result,
+        };
+        // J7: the blocks on both sides of a signed loss show on which side the result is.
+        let mut remaining = heights.clone();
+        for lost in self.ledger.get_lost_ranges().get_blocks() {
+            let (before, after) = (lost.start.1.0.saturating_sub(1), lost.end.1.0);
+            for (border_epoch, height) in [(lost.start.0, before), (lost.end.0, after)] {
+                if border_epoch == epoch && remaining.contains(&height) {
+                    match probe_height(self, height) {
+                        Ok(true) => remaining.end = height,
+                        Ok(false) => remaining.start = height + 1,
+                        Err(StorageError::Interrupted) => return Err(StorageError::Interrupted),
+                        Err(_) => {}
+                    }
+                }
+            }
+        }
+        if remaining == heights {
+            Err(error)
+        } else {
+            self.search_local_first(remaining, probe_height)
+        }
     }
 
     /// If it must read the disk, it also caches further headers of `heights`.

@@ -5,15 +5,17 @@ use std::path::Path;
 use std::sync::Arc;
 
 use nuvale_execution::fixtures::ChainBuilder;
-use nuvale_execution::{Commit, ExecutedBlock, FullBlock, LogRecord};
-use nuvale_storage::{Ledger, RecordKind, StorageError, StorageOptions, install_join_snapshot};
+use nuvale_execution::{Commit, ExecutedBlock, FullBlock, LogRecord, LostRanges};
+use nuvale_storage::{
+    Extent, Ledger, RecordKind, StorageError, StorageOptions, install_join_snapshot,
+};
 use nuvale_types::encoding::encode;
 use nuvale_types::fixtures::{
     build_certificate, build_committee_with_version, derive_operator_key, sign_configuration_record,
 };
 use nuvale_types::{
-    Batch, Block, Checkpoint, Committee, ConfigurationRecord, FormatVersion, Header, Position,
-    RecoveryPlan, View,
+    Batch, Block, Checkpoint, Committee, ConfigurationRecord, Epoch, FormatVersion, Header, Height,
+    Position, RecoveryPlan, View,
 };
 
 use crate::harness::{
@@ -456,5 +458,62 @@ fn an_index_that_is_ahead_of_the_log_gives_the_times_of_the_logged_blocks() {
         reader.list_block_spans([size]).unwrap_err();
         node.commit(unlogged);
         assert_searches(&node.storage.ledger, &leaf_times_ms);
+    }
+}
+
+/// Every search of epoch 0 first probes height 64.
+#[test]
+fn a_search_by_time_passes_the_damaged_blocks_of_a_signed_loss() {
+    let (history, leaf_times_ms) = build_history(0..150);
+    let (directory, size) = (tempfile::tempdir().unwrap(), leaf_times_ms.len() as u64);
+    history.write_to(directory.path(), history.commits.len());
+    let node = TestNode::open(directory.path(), build_options());
+    wait_for_block_times(&node.storage.ledger, size);
+    drop(node);
+    let node = TestNode::open(directory.path(), build_options());
+    let records = read_records(directory.path());
+    let blocks = Vec::from_iter(records.iter().filter(|it| it.kind == RecordKind::Block));
+    let mut lost = LostRanges::default();
+    for heights in [31..34, 60..70] {
+        for Extent { offset, .. } in heights.clone().map(|it| blocks[it as usize - 1].extent) {
+            flip_bit(&get_segment_path(directory.path(), offset.segment), offset.byte as u64 + 70);
+        }
+        lost.insert_blocks([(Epoch(0), Height(heights.start))..(Epoch(0), Height(heights.end))]);
+    }
+    node.storage.ledger.set_lost_ranges(&lost.into());
+    // The block at height `h` has the time `h - 1`.
+    for time_ms in 1..150 {
+        let result = node.storage.ledger.get_reader().find_cutoff(time_ms, size);
+        let is_lost = (30..34).contains(&time_ms) || (59..70).contains(&time_ms);
+        let expected = (!is_lost).then(|| leaf_times_ms.partition_point(|it| *it < time_ms) as u64);
+        assert_eq!(result.ok().map(|cutoff| cutoff.size), expected, "time_ms is {time_ms}");
+    }
+}
+
+#[test]
+fn the_entries_next_to_a_signed_loss_have_certificates() {
+    for has_end_certificate in [true, false] {
+        let (history, directory) = (History::with_blocks(12), tempfile::tempdir().unwrap());
+        install_join_snapshot(directory.path(), &build_snapshot(&history, 6)).unwrap();
+        let mut node = TestNode::open(directory.path(), build_options());
+        let certified_count = if has_end_certificate { 3 } else { 2 };
+        node.storage.history[0].append_commits(&history.commits[..certified_count]).unwrap();
+        if !has_end_certificate {
+            node.storage.history[0].append_boundary_blocks(&history.commits[2].blocks).unwrap();
+        }
+        node.commit(&history.commits[6..]);
+        let get_size = |index: usize| history.commits[index].certificate.checkpoint().size;
+        let certify_entry = |node: &TestNode, index| {
+            let reader = node.storage.ledger.get_reader();
+            let group = reader.certify_first_entries(&[Position(get_size(index) - 1)])?;
+            reader.list_ancestor_headers(&group.certificate.header, &group.first_header)?;
+            Ok::<_, StorageError>(group.size)
+        };
+        // The gap may still be fetched, and may have an earlier certificate.
+        assert!(has_end_certificate || certify_entry(&node, 2).is_err());
+        node.accept_gaps();
+        let expected = get_size(if has_end_certificate { 2 } else { 6 });
+        assert_eq!(certify_entry(&node, 2).unwrap(), expected);
+        assert_eq!(certify_entry(&node, 6).unwrap(), get_size(6));
     }
 }

@@ -411,3 +411,16 @@ async fn assert_entries_around_loss(cluster: &TestCluster) {
         assert_eq!(decode_payload(&leaves[0]), payload.as_bytes());
     }
 }
+
+#[tokio::test]
+async fn a_stream_whose_last_entry_is_damaged_and_lost_takes_appends() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.append_lines(1, DAMAGED_PAYLOAD).await;
+    for _ in 0..200 {
+        cluster.append_lines(0, "intact").await;
+    }
+    recover_with_damage(&mut cluster, select_blocks).await;
+    wait_for_status(&cluster, NodeId(0), |status| status.lost_entry_count == 1).await;
+    let append = cluster.invoke_as_member(1, "append --node 0 --timeout 60s -");
+    assert_eq!(append.with_input("after the loss").read_json().await[0]["sequence"], 1);
+}
