@@ -56,6 +56,7 @@ impl ReplayedStore {
         let ledger_id = initial_state.epochs().ledger_id();
         let (segments, mut archive_writer) =
             SegmentDirectory::open(data_directory, part, ledger_id, &options)?;
+        let limits_retries = limits_retries || options.defers_after_one_retry;
         if let Some(archive) = segments.tiers.archive.as_ref().filter(|_| limits_retries) {
             match options.defers_after_one_retry {
                 true => archive.limit_retries_to_one(),

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use nuvale_api::epoch_file::{extend_from_file, get_epoch_file};
-use nuvale_api::files::{create_file, read_cluster_file, read_key_file};
+use nuvale_api::files::{create_file, read_cluster_file, read_key_file, read_toml_file};
 use nuvale_execution::{CommittedState, FullBlock, HistoryReport, RECENT_BLOCK_COUNT};
-use nuvale_node::{SignedLosses, get_received_epoch_file, get_restore_marker_file};
+use nuvale_node::{NodeSettings, SignedLosses, get_received_epoch_file, get_restore_marker_file};
 use nuvale_recovery::{Survivor, UnprovedLog, build_report, format_ranges};
 use nuvale_storage::{
     DeferrableParts, HistoryScan, Holding, Ledger, LogReader, Storage, StorageOptions,
@@ -190,12 +190,21 @@ fn open_log(
         // The report lists the positions of a deferred part as missing.
         deferrable_parts: DeferrableParts::History,
         defers_after_one_retry: skip_archive,
+        moved_archive_url: read_archive_url(location),
         installed_loss_directory: Some(
             location.get_directory().get_cluster_file().with_file_name("."),
         ),
         ..StorageOptions::default()
     };
     Ok(nuvale_storage::open(&path, genesis, options, drop)?)
+}
+
+/// A backup's manifest has the URL of its time. Unusable settings do not prevent an export.
+fn read_archive_url(location: &NodeLocation) -> Option<String> {
+    let path = location.get_directory().get_settings_file(location.node_id);
+    let settings = path.exists().then(|| read_toml_file::<NodeSettings>(&path))?;
+    let warn = |error: &_| print_progress(format_args!("warning: ignoring the settings: {error}"));
+    Some(settings.inspect_err(warn).ok()?.archive?.url)
 }
 
 /// With these blocks, a plan serves the survivors that lag, and their states check this one's stream

@@ -208,3 +208,24 @@ async fn a_node_keeps_its_files_until_its_archive_is_initialized() {
     wait_for_metric(&cluster, NODE, "evicted_files_total", 1.0).await;
     assert_eq!(cluster.read_metric(NodeId(0), "nuvale_archive_stored_bytes").await, 0.0);
 }
+
+#[tokio::test]
+async fn an_export_reads_a_moved_archive_at_the_url_of_the_settings() {
+    let mut cluster = TestCluster::create(4).await;
+    let (archive_directory, url) = get_archive_directory(&cluster);
+    configure_archive(&cluster, &url, "").await;
+    start_archiving(&mut cluster).await.finish().await;
+    let node_ids = cluster.list_nodes();
+    cluster.stop_nodes(&node_ids).await.unwrap();
+    fs::rename(archive_directory, cluster.resolve_path("archive-moved")).unwrap();
+    // A backup has no index, so the replay needs the archive.
+    fs::remove_dir_all(cluster.get_state_path(NODE, StatePart::Data).join("index")).unwrap();
+    let export = |options: &str| {
+        let command = format!("recovery export --node {NODE} {options}");
+        cluster.invoke_in_directory(&command).with_path("--output", cluster.resolve_path("report"))
+    };
+    export("--skip-archive").run().await.expect_exit_code(1);
+    write_settings(&cluster, &format!("{url}-moved"), "");
+    let outcome = export("--verify-history").run().await.expect_exit_code(0);
+    assert!(!outcome.stderr.contains("lacks history"), "{}", outcome.stderr);
+}
