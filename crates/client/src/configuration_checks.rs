@@ -8,7 +8,7 @@ use nuvale_operator_rules::{
 };
 use nuvale_types::{Committee, Configuration};
 
-use crate::{Client, Error, NodeState};
+use crate::{Client, Error, NodeReport, NodeState};
 
 /// A standby node has caught up if it holds what the voting nodes held this long ago.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -53,12 +53,12 @@ async fn wait_until_ready(
     next: &Configuration,
 ) -> Result<(), Error> {
     let deadline = Instant::now() + client.0.options.timeout;
-    let mut statuses = fetch_statuses(client, current).await;
+    let mut statuses = select_statuses(client.get_status().await, current, next);
     loop {
         let reference_size = find_reference_size(current, &statuses)
             .ok_or(Error::TooFewStatuses { count: statuses.len(), epoch: current.epoch() });
         tokio::time::sleep(POLL_INTERVAL).await;
-        statuses = fetch_statuses(client, current).await;
+        statuses = select_statuses(client.get_status().await, current, next);
         let result = reference_size.and_then(|size| {
             check_readiness(current, next, &statuses, size).map_err(build_refusal)
         });
@@ -69,9 +69,18 @@ async fn wait_until_ready(
     }
 }
 
-async fn fetch_statuses(client: &Client, current: &Committee) -> ReportedStatuses {
-    let statuses = client.get_status().await.into_iter().filter_map(|report| {
-        let status = report.status.ok().filter(|status| status.epoch == current.epoch())?;
+/// C11: a node in another epoch counts as silent, unless its answer shows that it lacks the version of an activation.
+fn select_statuses(
+    reports: Vec<NodeReport>,
+    current: &Committee,
+    next: &Configuration,
+) -> ReportedStatuses {
+    let is_activation = next.format_version > current.format_version();
+    let statuses = reports.into_iter().filter_map(|report| {
+        let status = report.status.ok().filter(|status| {
+            status.epoch == current.epoch()
+                || is_activation && status.max_format_version < next.format_version
+        })?;
         let status = ReportedStatus {
             has_rejoined: matches!(status.state, NodeState::Active | NodeState::Standby),
             committed_size: status.committed_size,
@@ -81,4 +90,39 @@ async fn fetch_statuses(client: &Client, current: &Committee) -> ReportedStatuse
         Some((report.node_id, status))
     });
     statuses.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_operator_rules::ReadinessError;
+    use nuvale_types::fixtures::{build_committee_with_version, build_node_identity};
+    use nuvale_types::{Epoch, FormatVersion, NodeId};
+
+    use super::*;
+    use crate::NodeStatus;
+
+    #[test]
+    fn a_standby_node_in_another_epoch_prevents_an_activation_that_it_does_not_support() {
+        let current = build_committee_with_version(4, 1, FormatVersion::V1);
+        let mut next = current.configuration().clone();
+        next.format_version = FormatVersion::V2;
+        next.standby_nodes.push(build_node_identity(NodeId(4)));
+        let check_activation = |standby_version| {
+            let build_report = |node_id| {
+                let (epoch, max_format_version) = match node_id {
+                    4 => (Epoch(7), standby_version),
+                    _ => (Epoch(0), FormatVersion::V2),
+                };
+                let state = NodeState::Active;
+                let status = NodeStatus { state, epoch, max_format_version, ..Default::default() };
+                NodeReport { node_id: NodeId(node_id), status: Ok(status) }
+            };
+            let statuses = select_statuses((0..5).map(build_report).collect(), &current, &next);
+            check_readiness(&current, &next, &statuses, 0)
+        };
+        assert_eq!(check_activation(FormatVersion::V2), Ok(()));
+        let version = FormatVersion::V2;
+        let expected = ReadinessError::UnsupportedVersion { version, node_ids: vec![4] };
+        assert_eq!(check_activation(FormatVersion::V1), Err(expected));
+    }
 }
