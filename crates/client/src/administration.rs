@@ -107,6 +107,8 @@ pub struct BlockPage {
     pub blocks: Vec<(Arc<Block>, Vec<Bytes>)>,
     /// Set if the page reaches the node's last committed block of the epoch.
     pub certificate: Option<VerifiedCertificate>,
+    /// Commits the last of `blocks`, after which the node may lack blocks. It is not verified.
+    pub certificate_before_loss: Option<Arc<nuvale_types::Certificate>>,
 }
 
 impl Client {
@@ -233,7 +235,9 @@ impl Node {
         let decode_block =
             |block: proto::FullBlock| Ok::<_, VerifyError>((decode(&block.block)?, block.batches));
         let blocks = response.blocks.into_iter().map(decode_block).collect::<Result<_, _>>()?;
-        Ok(BlockPage { node_id: self.id, blocks, certificate })
+        let encoded = &response.certificate_before_loss;
+        let certificate_before_loss = (!encoded.is_empty()).then(|| decode(encoded)).transpose()?;
+        Ok(BlockPage { node_id: self.id, blocks, certificate, certificate_before_loss })
     }
 }
 

@@ -192,7 +192,7 @@ impl NodeSource {
                 self.clients[client_index].read_blocks(epoch, height, max_block_count).await?;
             if page.blocks.len() > max_block_count as usize {
                 page.blocks.truncate(max_block_count as usize);
-                page.certificate = None;
+                (page.certificate, page.certificate_before_loss) = (None, None);
             }
             page.certificate.take_if(|certificate| certificate.checkpoint().size < end_size);
             if !page.blocks.is_empty() || page.certificate.is_some() {
@@ -308,6 +308,10 @@ impl BlockReader {
                 Content::Block(StoredBlock { block, batches }),
                 Some(page.node_id),
             );
+        }
+        if let Some(certificate) = page.certificate_before_loss {
+            let size = certificate.header.checkpoint.size;
+            self.push_item(size, Content::Certificate(certificate), Some(page.node_id));
         }
         let page_bytes: usize = self.items.iter().map(get_item_bytes).sum();
         let block_count = (self.items.len() * PAGE_BYTES / page_bytes.max(1)) as u64;

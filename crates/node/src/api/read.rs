@@ -390,12 +390,20 @@ pub async fn read_blocks(
             first.block.header.prepared.checkpoint.size..last.block.header.checkpoint.size;
         call.record_read("ReadBlocks", None, positions.clone(), positions.count());
     }
+    let last_block = page.blocks.last().filter(|_| page.certificate.is_none());
+    let certificate_before_loss = last_block
+        .and_then(|it| call.served.ledger.find_certificate_before_loss(&it.block.header))
+        .map(|certificate| encode(&certificate));
     let blocks = page.blocks.into_iter().map(|stored| proto::FullBlock {
         block: encode(&stored.block).into(),
         batches: stored.batches,
     });
     let certificate = page.certificate.map(|certificate| encode(&certificate)).unwrap_or_default();
-    Ok(proto::ReadBlocksResponse { blocks: blocks.collect(), certificate: certificate.into() })
+    Ok(proto::ReadBlocksResponse {
+        blocks: blocks.collect(),
+        certificate: certificate.into(),
+        certificate_before_loss: certificate_before_loss.unwrap_or_default().into(),
+    })
 }
 
 /// C11: refuses a block that the caller would report as invalid, because its header shows no later version.

@@ -195,6 +195,12 @@ impl Ledger {
         (committed_block == (header.epoch, header.height)).then(|| certificate.as_shared().clone())
     }
 
+    /// J7: [`Self::find_history_end_certificate`], if the next block is in a signed loss.
+    pub fn find_certificate_before_loss(&self, header: &Header) -> Option<Arc<Certificate>> {
+        let is_lost = self.get_lost_ranges().contains_block((header.epoch, header.height.next()));
+        self.find_history_end_certificate(header).filter(|_| is_lost)
+    }
+
     /// Where the log has other records between a committed block and the next one.
     pub(super) fn locate_gap_after(
         &self,

@@ -4,7 +4,8 @@ use std::fs;
 use std::time::Duration;
 
 use nuvale_client::NodeStatus;
-use nuvale_storage::StorageOptions;
+use nuvale_execution::{CommittedState, Replay};
+use nuvale_storage::{LogItem, LogOffset, LogReader, StorageOptions};
 use nuvale_testkit::local_cluster::{StateBackup, StatePart};
 use nuvale_types::{Committee, NodeId};
 
@@ -601,4 +602,34 @@ async fn a_slow_transfer_after_a_recovery_adds_no_part() {
         .unwrap()
         .map(|it| it.unwrap().file_name());
     assert_eq!(names.filter(|name| name.to_string_lossy().ends_with(".snapshot")).count(), 1);
+}
+
+/// The restored log ends with the certificate of the last lost entry, so no justification commits its block.
+#[tokio::test]
+async fn the_audit_of_nodes_passes_if_a_restored_log_has_every_lost_entry_and_no_later_block() {
+    let mut cluster = recover_with_lost_history().await;
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+    let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();
+    let data_directory = cluster.get_state_path(NodeId(2), StatePart::Data);
+    let (mut replay, mut records) = (Replay::new(CommittedState::new(genesis.clone())), Vec::new());
+    for item in LogReader::open(&data_directory).unwrap().scan(LogOffset::START) {
+        if replay.state().tip().checkpoint.size < LOST_ENTRY_COUNT as u64
+            && let LogItem::Record(record) = item.unwrap()
+            && let Some(record) = record.decode().unwrap()
+            && let Some(commit) = replay.push_record(record).unwrap()
+        {
+            records.extend(commit.iter_records());
+        }
+    }
+    assert_eq!(replay.state().tip().checkpoint.size, LOST_ENTRY_COUNT as u64);
+    fs::remove_dir_all(&data_directory).unwrap();
+    let storage = nuvale_storage::open(&data_directory, genesis, StorageOptions::default(), drop);
+    storage.unwrap().log.append(records);
+
+    restore_lost_log(&mut cluster, NodeId(4)).await;
+    let has_all = |it: &NodeStatus| it.history_gaps.as_ref().is_some_and(Vec::is_empty);
+    wait_for_status(&cluster, NodeId(0), has_all).await;
+    cluster.invoke_as_auditor("audit --node 0 --timeout 5s").run().await.expect_exit_code(0);
+    let receipt = format!("receipt --node 0 --stream 0 --sequence {}", LOST_ENTRY_COUNT - 1);
+    cluster.invoke_as_member(0, &(receipt + " --timeout 60s")).run().await.expect_exit_code(0);
 }
