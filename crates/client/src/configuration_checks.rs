@@ -63,7 +63,10 @@ async fn wait_until_ready(
             check_readiness(current, next, &statuses, size).map_err(build_refusal)
         });
         let has_epoch_ended = client.cluster().get_committee().epoch() > current.epoch();
-        if result.is_ok() || has_epoch_ended || Instant::now() >= deadline {
+        // C11: a standby node that restarts is silent briefly, so only the timeout exempts it.
+        let lacks_status = next.format_version > current.format_version()
+            && next.iter_all_nodes().any(|node| !statuses.contains_key(&node.id));
+        if result.is_ok() && !lacks_status || has_epoch_ended || Instant::now() >= deadline {
             return result;
         }
     }

@@ -1,10 +1,11 @@
 //! What a standby node needs before its promotion, and what its start leaves in the ledger.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nuvale_api::files::read_json_file;
 use nuvale_client::{ClientOptions, Error};
-use nuvale_types::NodeId;
+use nuvale_testkit::local_cluster::ClusterSpecification;
+use nuvale_types::{FormatVersion, NodeId};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -61,4 +62,24 @@ async fn the_sdk_promotes_no_stopped_standby_nodes() {
         second_client.change_configuration(&record).await.unwrap();
     }
     cluster.append_lines(0, "needs the vote of a promoted node").await;
+}
+
+/// A standby node of an earlier release restarts after a change that it has missed.
+#[tokio::test]
+async fn an_activation_exempts_a_silent_standby_node_only_after_the_timeout() {
+    let specification = ClusterSpecification {
+        node_count: 4,
+        member_count: 1,
+        test_ledger: true,
+        format_version: FormatVersion::V1,
+        ..Default::default()
+    };
+    let mut cluster = TestCluster::create_from(specification).await;
+    cluster.start_and_wait().await;
+    let edits = cluster.generate_nodes(&[4]).await;
+    cluster.change_configuration(&edits).await;
+    cluster.prepare_change("--format-version 2").await;
+    let start = Instant::now();
+    cluster.run_as_operator("configuration submit --timeout 20s change.json").await;
+    assert!(start.elapsed() >= Duration::from_secs(20));
 }
