@@ -170,15 +170,7 @@ impl Node {
                 remaining.split_off_mut(..group.entry_count as usize).filter(|it| !it.is_empty());
             let members =
                 members.ok_or_else(|| NodeError::from_violation("a group has no entries"))?;
-            let certificate =
-                match self.client.cluster().get_certificate_cache().verify(&group.certificate) {
-                    // C6: the entries keep the proof against `prefix`, which shows that they are in the ledger.
-                    Err(VerifyError::LostTail { .. }) => continue,
-                    Err(VerifyError::UnknownEpoch(_)) => {
-                        self.verify_certificate(&group.certificate).await?
-                    }
-                    result => result?,
-                };
+            let Some(certificate) = self.verify_group_certificate(&group).await? else { continue };
             let leaves = members.iter().map(|entry| (entry.position.0, &entry.leaf_hash));
             let is_timely = verify_timeliness(
                 &certificate.header,
@@ -200,6 +192,21 @@ impl Node {
             return Err(NodeError::from_violation(format!("the entries do not match {query:?}")));
         }
         Ok(entries)
+    }
+
+    /// C6: returns `None` for a certificate of a dropped tail. The entries then keep the proof against the
+    /// response's `prefix`, which shows that they are in the ledger.
+    pub(super) async fn verify_group_certificate(
+        &self,
+        group: &proto::CertifiedGroup,
+    ) -> Result<Option<VerifiedCertificate>, NodeError> {
+        match self.client.cluster().get_certificate_cache().verify(&group.certificate) {
+            Err(VerifyError::LostTail { .. }) => Ok(None),
+            Err(VerifyError::UnknownEpoch(_)) => {
+                self.verify_certificate(&group.certificate).await.map(Some)
+            }
+            result => Ok(Some(result?)),
+        }
     }
 }
 

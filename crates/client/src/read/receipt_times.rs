@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use nuvale_flow::{StreamQuery, get_queue_cost};
-use nuvale_types::NodeId;
+use nuvale_types::{Certificate, NodeId, Position, Receipt};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -18,7 +19,7 @@ use crate::confirmation_state::ReachabilityProbe;
 use crate::{Client, CommittedEntry, NodeError};
 
 /// A certificate is this close to its entry's block time, unless an outage interrupted the append.
-const MAX_CERTIFICATE_DELAY: Duration = Duration::from_secs(1);
+pub(super) const MAX_CERTIFICATE_DELAY: Duration = Duration::from_secs(1);
 /// Nodes may lack block times while their archives are unreachable.
 const BLOCK_TIME_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONFIRMATION_DURATION: Duration = Duration::from_secs(5);
@@ -28,33 +29,95 @@ const MAX_COPIED_BYTES: usize = 64 << 10;
 /// Nodes that are only slow to send a page answer a probe within this time.
 const MIN_SILENCE_DURATION: Duration = Duration::from_secs(1);
 
+/// A proved entry of a page.
+pub(crate) trait CertifiedEntry: Send + Sync {
+    fn get_position(&self) -> Position;
+    fn get_payload(&self) -> &Bytes;
+    fn get_certificate(&self) -> &Certificate;
+    fn shares_proof(&self, other: &Self) -> bool;
+}
+
+impl CertifiedEntry for CommittedEntry {
+    fn get_position(&self) -> Position {
+        self.position
+    }
+
+    fn get_payload(&self) -> &Bytes {
+        &self.payload
+    }
+
+    fn get_certificate(&self) -> &Certificate {
+        self.certificate()
+    }
+
+    fn shares_proof(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.proof, &other.proof)
+    }
+}
+
+impl CertifiedEntry for Receipt {
+    fn get_position(&self) -> Position {
+        self.position
+    }
+
+    fn get_payload(&self) -> &Bytes {
+        &self.entry.payload
+    }
+
+    fn get_certificate(&self) -> &Certificate {
+        &self.certificate
+    }
+
+    fn shares_proof(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.certificate, &other.certificate)
+    }
+}
+
 impl Client {
-    /// Gives `entries`, which `origin` sent, certificates that are close to their block times or as early
-    /// as an honest node's. It may keep only a part of them. In an outage that leaves at most
-    /// `max_faulty` nodes, they stay as they are.
+    /// [`Client::confirm_page_times`] for consecutive entries of a stream.
     pub(crate) async fn confirm_receipt_times(
         &self,
         origin: NodeId,
         entries: &mut Vec<CommittedEntry>,
         requested_count: u64,
     ) {
-        let is_proved = entries.len() as u64 == requested_count
-            && entries.iter().all(|entry| entry.proof.is_timely);
-        if is_proved || entries.is_empty() || self.are_other_nodes_silent().await {
+        let max_count = entries.len() as u64;
+        let is_proved =
+            max_count == requested_count && entries.iter().all(|entry| entry.proof.is_timely);
+        let Some(first) = entries.first().filter(|_| !is_proved) else { return };
+        let (stream, query) =
+            (first.stream(), StreamQuery::Range { from_sequence: first.sequence, max_count });
+        let read_copy = |node: Node| node.read_stream(stream, query, CertificateChoice::Earliest);
+        self.confirm_page_times(origin, entries, requested_count, read_copy).await
+    }
+
+    /// Gives `entries`, which `origin` sent, certificates that are close to their block times or as early
+    /// as an honest node's. It may keep only a part of them. In an outage that leaves at most
+    /// `max_faulty` nodes, they stay as they are. `read_copy` returns the first of the same entries from another node.
+    pub(super) async fn confirm_page_times<T: CertifiedEntry, Page>(
+        &self,
+        origin: NodeId,
+        entries: &mut Vec<T>,
+        requested_count: u64,
+        read_copy: impl Fn(Node) -> Page,
+    ) where
+        Page: Future<Output = Result<Vec<T>, NodeError>>,
+    {
+        if self.are_other_nodes_silent().await {
             return;
         }
         let confirm = Box::pin(async {
             // In an archive, block times cost a node more than the page does.
-            let payload_bytes = entries.iter().map(|entry| entry.payload.len()).sum();
+            let payload_bytes = entries.iter().map(|entry| entry.get_payload().len()).sum();
             let prefers_copies = (entries.len() as u64) < requested_count
-                || entries.iter().map(|entry| get_queue_cost(&entry.payload)).sum::<usize>()
+                || entries.iter().map(|entry| get_queue_cost(entry.get_payload())).sum::<usize>()
                     < MAX_COPIED_BYTES;
             let is_unavailable = self.0.confirmation.lock().is_unavailable;
             if prefers_copies && is_short_page(entries.len(), payload_bytes)
                 || is_unavailable
                 || !self.are_certificates_timely(entries).await
             {
-                self.adopt_earlier_certificates(origin, entries).await;
+                self.adopt_earlier_certificates(origin, entries, &read_copy).await;
             }
         });
         let max_duration = MAX_CONFIRMATION_DURATION.min(self.0.options.timeout / 2);
@@ -103,10 +166,10 @@ impl Client {
         });
     }
 
-    async fn are_certificates_timely(&self, entries: &[CommittedEntry]) -> bool {
-        let groups = entries.chunk_by(|left, right| Arc::ptr_eq(&left.proof, &right.proof));
+    async fn are_certificates_timely(&self, entries: &[impl CertifiedEntry]) -> bool {
+        let groups = entries.chunk_by(CertifiedEntry::shares_proof);
         let (positions, times): (Vec<_>, Vec<_>) =
-            groups.map(|group| (group[0].position, get_recorded_time(&group[0]))).unzip();
+            groups.map(|group| (group[0].get_position(), get_recorded_time(&group[0]))).unzip();
         let Ok(Ok(block_times)) =
             timeout(BLOCK_TIME_TIMEOUT, self.get_block_times(&positions)).await
         else {
@@ -117,8 +180,14 @@ impl Client {
         })
     }
 
-    async fn adopt_earlier_certificates(&self, origin: NodeId, entries: &mut Vec<CommittedEntry>) {
-        let (stream, from_sequence) = (entries[0].stream(), entries[0].sequence);
+    async fn adopt_earlier_certificates<T: CertifiedEntry, Page>(
+        &self,
+        origin: NodeId,
+        entries: &mut Vec<T>,
+        read_copy: &impl Fn(Node) -> Page,
+    ) where
+        Page: Future<Output = Result<Vec<T>, NodeError>>,
+    {
         let max_count = entries.len() as u64;
         let committee = self.cluster().get_committee();
         let voter_ids = committee.configuration().nodes.iter().map(|node| node.id);
@@ -126,9 +195,8 @@ impl Client {
         let pending_ids =
             &watch::Sender::new(BTreeSet::from_iter(voter_ids.filter(|id| *id != origin)));
         let read = |node: Node| async move {
-            let query = StreamQuery::Range { from_sequence, max_count };
             let node_id = node.id;
-            let result = node.read_stream(stream, query, CertificateChoice::Earliest).await;
+            let result = read_copy(node).await;
             if matches!(result.as_deref(), Ok([_, ..]) | Err(NodeError::Connection(_))) {
                 pending_ids.send_modify(|node_ids| _ = node_ids.remove(&node_id));
             }
@@ -138,7 +206,7 @@ impl Client {
                 false => Ok(page),
             }
         };
-        let record_page = |node_id, page: Vec<CommittedEntry>| {
+        let record_page = |node_id, page: Vec<T>| {
             self.inspect_stream_page(node_id, &page, max_count, CertificateChoice::Earliest);
             let is_shorter = page.len() < entries.len();
             entries.truncate(page.len());
@@ -168,6 +236,6 @@ impl Client {
     }
 }
 
-fn get_recorded_time(entry: &CommittedEntry) -> Option<SystemTime> {
-    entry.certificate().get_time().map(SystemTime::from)
+fn get_recorded_time(entry: &impl CertifiedEntry) -> Option<SystemTime> {
+    entry.get_certificate().get_time().map(SystemTime::from)
 }

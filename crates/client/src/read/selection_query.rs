@@ -6,9 +6,12 @@ use nuvale_api::decode_hashes;
 use nuvale_api::proto::{self, select_entries_request::Selector};
 use nuvale_flow::get_queue_cost;
 use nuvale_types::merkle::{Frontier, InclusionProver, RangeProof};
-use nuvale_types::{ClientRole, Entry, MemberId, NodeId, Position, Receipt, VerifiedCertificate};
+use nuvale_types::{
+    ClientRole, Digest, Entry, MemberId, NodeId, Position, Receipt, VerifiedCertificate,
+};
 
 use super::query::{PageRequest, Query, VerifiedPage};
+use super::timeliness::verify_timeliness;
 use super::times::require_size;
 use crate::client::Node;
 use crate::{Client, Error, NodeError, TrustedCheckpoint};
@@ -32,6 +35,65 @@ pub(super) struct SelectedPage {
     pub is_at_tip: bool,
     pub origin: NodeId,
     pub certificate: VerifiedCertificate,
+    /// Whether linked headers prove that no receipt has a much earlier certificate.
+    pub is_timely: bool,
+}
+
+/// One proof for each of `leaves`, which ascend.
+fn prove_leaves(
+    leaves: &[(Position, Digest, Entry)],
+    range_proof: &[u8],
+    certificate: &VerifiedCertificate,
+) -> Result<Vec<Vec<Digest>>, NodeError> {
+    let (proof, checkpoint) =
+        (RangeProof { hashes: decode_hashes(range_proof)? }, certificate.checkpoint());
+    let runs = leaves.iter().map(|(position, hash, _)| (position.0, std::slice::from_ref(hash)));
+    let tree = proof.verify(Frontier::default(), runs, checkpoint)?;
+    let mut prover = InclusionProver::new(&tree, checkpoint.size);
+    let prove_leaf = |(position, ..): &(Position, _, _)| {
+        prover.prove_leaf(position.0).expect("the verified tree holds the entry's path")
+    };
+    Ok(leaves.iter().map(prove_leaf).collect())
+}
+
+/// Also returns [`SelectedPage::is_timely`]. A leaf without a group keeps `certificate`.
+async fn build_receipts(
+    node: &Node,
+    leaves: Vec<(Position, Digest, Entry)>,
+    range_proof: &[u8],
+    certificate: &VerifiedCertificate,
+    groups: &[proto::CertifiedGroup],
+) -> Result<(Vec<Receipt>, bool), NodeError> {
+    if leaves.is_empty() {
+        return Ok((Vec::new(), true));
+    }
+    let proofs = prove_leaves(&leaves, range_proof, certificate)?.into_iter();
+    let mut proofs = Vec::from_iter(proofs.map(|proof| (proof, certificate.as_shared().clone())));
+    let (mut start, mut timely_count) = (0, 0);
+    for group in groups {
+        let indexes = start..start + group.entry_count as usize;
+        let members = leaves.get(indexes.clone()).filter(|it| !it.is_empty());
+        let members = members.ok_or_else(|| NodeError::from_violation("a group has no entries"))?;
+        start = indexes.end;
+        let Some(certificate) = node.verify_group_certificate(group).await? else { continue };
+        let group_proofs = prove_leaves(members, &group.range_proof, &certificate)?;
+        for (stored, proof) in proofs[indexes].iter_mut().zip(group_proofs) {
+            *stored = (proof, certificate.as_shared().clone());
+        }
+        if verify_timeliness(&certificate.header, &group.ancestor_headers, members[0].0) {
+            timely_count += members.len();
+        }
+    }
+    let is_timely = timely_count == leaves.len();
+    let receipts = leaves.into_iter().zip(proofs).map(
+        |((position, _, entry), (inclusion_proof, certificate))| Receipt {
+            position,
+            entry,
+            inclusion_proof,
+            certificate,
+        },
+    );
+    Ok((receipts.collect(), is_timely))
 }
 
 impl SelectionQuery {
@@ -62,6 +124,7 @@ impl SelectionQuery {
             max_count: request.max_count,
             awaits_entry: self.awaits_entry,
             accepts_omitted_proof: known.can_link_later(),
+            with_earliest_certificates: true,
             ..Default::default()
         }
     }
@@ -107,24 +170,9 @@ impl SelectionQuery {
                 request.max_count
             )));
         }
-        let mut receipts = Vec::with_capacity(leaves.len());
-        if !leaves.is_empty() {
-            let runs =
-                leaves.iter().map(|(position, hash, _)| (position.0, std::slice::from_ref(hash)));
-            let proof = RangeProof { hashes: decode_hashes(&response.range_proof)? };
-            let tree = proof.verify(Frontier::default(), runs, checkpoint)?;
-            let mut prover = InclusionProver::new(&tree, checkpoint.size);
-            receipts.extend(
-                leaves.into_iter().map(|(position, _, entry)| Receipt {
-                    position,
-                    entry,
-                    inclusion_proof: prover
-                        .prove_leaf(position.0)
-                        .expect("the verified tree holds the entry's path"),
-                    certificate: certificate.as_shared().clone(),
-                }),
-            );
-        }
+        let (receipts, is_timely) =
+            build_receipts(node, leaves, &response.range_proof, &certificate, &response.groups)
+                .await?;
         let is_at_tip = end_position == checkpoint.size;
         Ok(SelectedPage {
             receipts,
@@ -132,7 +180,35 @@ impl SelectionQuery {
             is_at_tip,
             origin: node.id,
             certificate,
+            is_timely,
         })
+    }
+
+    /// Keeps the origin of `page` from postdating its receipts. It may shorten the page.
+    pub async fn confirm_times(
+        &self,
+        client: &Client,
+        page: &mut SelectedPage,
+    ) -> Result<(), Error> {
+        if page.is_timely {
+            return Ok(());
+        }
+        let positions = &Vec::from_iter(page.receipts.iter().map(|receipt| receipt.position));
+        let (max_count, range_end) = (positions.len() as u64, positions[positions.len() - 1].0 + 1);
+        let request = PageRequest { start: positions[0].0, max_count, range_end };
+        let query = &Self { min_size: range_end, awaits_entry: false, ..self.clone() };
+        let read_copy = |node: Node| async move {
+            let mut receipts = node.read_page(query, request).await?.receipts;
+            // Either node may have omitted an entry, which the check of completeness finds.
+            let pairs = receipts.iter().zip(positions);
+            receipts.truncate(pairs.take_while(|(receipt, it)| receipt.position == **it).count());
+            Ok(receipts)
+        };
+        client.confirm_page_times(page.origin, &mut page.receipts, max_count, read_copy).await;
+        if page.receipts.len() < positions.len() {
+            (page.end_position, page.is_at_tip) = (positions[page.receipts.len()].0, false);
+        }
+        Ok(client.check_fork()?)
     }
 
     async fn fetch_count(
@@ -207,7 +283,7 @@ impl Query for SelectionQuery {
         request: PageRequest,
         verified: VerifiedPage<SelectedPage>,
     ) -> Result<SelectedPage, Error> {
-        let VerifiedPage { page, origin, .. } = verified;
+        let VerifiedPage { mut page, origin, .. } = verified;
         if self.awaits_entry {
             client.start_lag_check(origin);
         }
@@ -217,6 +293,7 @@ impl Query for SelectionQuery {
         if positions.end - positions.start == entry_count
             || self.confirm_count(client, origin, positions.clone(), entry_count).await?
         {
+            Box::pin(self.confirm_times(client, &mut page)).await?;
             return Ok(page);
         }
         let error = NodeError::from_violation(format!(

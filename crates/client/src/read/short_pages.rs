@@ -3,14 +3,13 @@
 //! An honest node also ends a page early at times, as at the edge of its archive. A short page is
 //! therefore accepted, and only makes the next request start at another node.
 
-use std::sync::Arc;
-
 use nuvale_types::NodeId;
 use nuvale_types::limits::MAX_READ_LEAVES;
 
 use super::entry_query::CertificateChoice;
+use super::receipt_times::CertifiedEntry;
+use crate::Client;
 use crate::clock::read_time;
-use crate::{Client, CommittedEntry};
 
 /// A quarter of a node's limit, which also counts the other fields of an entry.
 const MIN_PAYLOAD_BYTES: usize = 512 << 10;
@@ -24,10 +23,10 @@ pub(crate) fn is_short_page(entry_count: usize, payload_bytes: usize) -> bool {
 }
 
 /// The node chooses the certificates, so the client must also compare them with another node's.
-fn is_at_certificate_limit(entries: &[CommittedEntry]) -> bool {
+fn is_at_certificate_limit(entries: &[impl CertifiedEntry]) -> bool {
     let [first_ms, last_ms] = [entries.first(), entries.last()]
-        .map(|entry| entry.map_or(0, |entry| entry.certificate().header.timestamp_ms));
-    let groups = entries.chunk_by(|left, right| Arc::ptr_eq(&left.proof, &right.proof));
+        .map(|entry| entry.map_or(0, |entry| entry.get_certificate().header.timestamp_ms));
+    let groups = entries.chunk_by(CertifiedEntry::shares_proof);
     last_ms.saturating_sub(first_ms) >= MIN_CERTIFICATE_SPAN_MS
         && groups.count() >= MAX_CERTIFICATE_COUNT
 }
@@ -37,13 +36,16 @@ impl Client {
     pub(crate) fn inspect_stream_page(
         &self,
         node_id: NodeId,
-        entries: &[CommittedEntry],
+        entries: &[impl CertifiedEntry],
         expected_count: u64,
         choice: CertificateChoice,
     ) {
         if (entries.len() as u64) < expected_count
             && !(choice == CertificateChoice::Earliest && is_at_certificate_limit(entries))
-            && is_short_page(entries.len(), entries.iter().map(|entry| entry.payload.len()).sum())
+            && is_short_page(
+                entries.len(),
+                entries.iter().map(|entry| entry.get_payload().len()).sum(),
+            )
         {
             self.0.router.record_slow_node(node_id, read_time());
         }

@@ -6,7 +6,7 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::future::try_join_all;
 use futures::{SinkExt, StreamExt};
@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::pushed_pages::{ActiveTime, Dispute, PushedPages};
 use super::query::PageRequest;
+use super::receipt_times::MAX_CERTIFICATE_DELAY;
 use super::selection_query::SelectionQuery;
 use crate::client::Node;
 use crate::clock::read_time;
@@ -79,6 +80,8 @@ enum End {
     Dispute(Dispute),
     #[error("the voting nodes may have changed")]
     NewEpoch,
+    #[error("the other nodes have confirmed the times of only a part of a page")]
+    ShortCopy,
     #[error("a witness has ignored requests_positions")]
     Unsupported,
 }
@@ -148,6 +151,7 @@ async fn forward_pages(
         node_ids,
         origin: origin_node,
         known,
+        known_time: None,
         idle_timeout: 2 * client.get_long_poll_wait(),
     };
     loop {
@@ -175,6 +179,8 @@ struct Receiver {
     origin: Node,
     /// The origin's next page must extend it.
     known: TrustedCheckpoint,
+    /// Of a certificate without the entries of the origin's next page. None of theirs is earlier.
+    known_time: Option<SystemTime>,
     /// Only a page with an entry restarts it, because nodes that are cut off send empty ones forever.
     idle_timeout: Duration,
 }
@@ -244,8 +250,21 @@ impl Receiver {
         }
         let request = build_page_request(self.pages.get_origin_end());
         let result = query.verify_selection(&self.origin, &self.known, request, response).await;
-        let page =
+        let mut page =
             result.inspect_err(|it| self.origin.client.record_failure(self.origin.id, it))?;
+        let max_time = self.known_time.map(|time| time + MAX_CERTIFICATE_DELAY);
+        page.is_timely |= page.receipts.iter().all(|receipt| {
+            receipt.certificate.get_time().is_some_and(|time| Some(time.into()) <= max_time)
+        });
+        if page.is_at_tip {
+            self.known_time = page.certificate.get_time().map(SystemTime::from);
+        }
+        let (end_position, wait_start) = (page.end_position, Instant::now());
+        Box::pin(query.confirm_times(&self.origin.client, &mut page)).await?;
+        self.clock_start += wait_start.elapsed();
+        if page.end_position < end_position {
+            return Err(End::ShortCopy);
+        }
         self.known = page.certificate.into();
         self.pages.push_receipts(page.receipts, page.end_position, now);
         Ok(())

@@ -1,7 +1,10 @@
 //! A node that sends linked headers can postdate a receipt by at most 250 ms.
 
-use nuvale_client::{StreamOptions, TimeRange};
+use std::sync::Arc;
+
+use nuvale_client::{Envelope, MemberId, Position, StreamOptions, TimeRange};
 use nuvale_types::Header;
+use parking_lot::Mutex;
 
 use crate::mock::{Behavior, MockCluster, STREAM};
 
@@ -67,5 +70,47 @@ async fn altered_ancestors_do_not_postdate_a_receipt() {
         ("a false size", vec![Header { checkpoint: empty.checkpoint, ..late }]),
     ] {
         assert_eq!(measure_delays_ms(&mock, ancestors).await, [0; 3], "{alteration}");
+    }
+}
+
+/// Member 0 receives an entry at `time_ms`. One without a recipient follows 8 s later, in the same response.
+async fn commit_payment_and_later_entry(mock: &MockCluster, time_ms: u64) {
+    let (recipients, reference) = (vec![MemberId(0)], Some("reference".into()));
+    let envelope = Envelope { recipients, reference, ..Envelope::default() };
+    let stored = mock.build_client().encode_entry(&envelope, "payment".into()).await.unwrap();
+    let mut ledger = mock.lock_ledger();
+    for (delay_ms, payload) in [(0, stored), (8000, "later".into())] {
+        ledger.chain.timestamp_ms = time_ms + delay_ms;
+        ledger.commit_entries(STREAM, &[payload]);
+    }
+}
+
+#[tokio::test]
+async fn one_node_cannot_postdate_an_inbox_or_a_lookup() {
+    let (mock, times) = (MockCluster::start().await, TimeRange::default());
+    commit_payment_and_later_entry(&mock, ENTRY_TIME_MS).await;
+    let mut postdating = mock.lock_ledger().clone();
+    postdating.postdates_selection = |_| true;
+    mock.set_behavior(0, Behavior::Serve(Arc::new(Mutex::new(postdating))));
+    for mut reader in [
+        mock.build_client().read_inbox(MemberId(0), Position(0), times),
+        mock.build_client().find_by_reference("reference", times),
+    ] {
+        let page = reader.next_page(9).await.unwrap();
+        assert_eq!(page[0].certificate.header.timestamp_ms, ENTRY_TIME_MS);
+    }
+}
+
+#[tokio::test]
+async fn a_pushed_receipt_is_not_postdated() {
+    let mock = MockCluster::start().await;
+    mock.enable_framed_reads();
+    mock.lock_ledger().postdates_selection = |request| request.repeats;
+    let mut reader =
+        mock.build_client().follow_inbox(MemberId(0), Position(0), TimeRange::default());
+    for time_ms in [1, 2, 3].map(|it| it * ENTRY_TIME_MS) {
+        commit_payment_and_later_entry(&mock, time_ms).await;
+        let page = reader.next_page(9).await.unwrap();
+        assert_eq!(page[0].certificate.header.timestamp_ms, time_ms);
     }
 }

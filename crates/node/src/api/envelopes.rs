@@ -4,15 +4,18 @@ use std::time::Duration;
 
 use nuvale_api::encode_hashes;
 use nuvale_api::proto::{self, select_entries_request::Selector};
-use nuvale_storage::{EntrySelector, LedgerReader};
+use nuvale_storage::{EntrySelector, LedgerReader, StorageError};
 use nuvale_types::envelope::{KEYED_STREAM_ID, KeyDigest, MAX_LOOKUP_KEYS};
 use nuvale_types::limits::MAX_READ_LEAVES;
-use nuvale_types::{ClientRole, Position, StreamHead, StreamKey};
+use nuvale_types::{ClientRole, Entry, Position, StreamHead, StreamKey};
 use tokio::time::{Instant, sleep, timeout_at};
 use tonic::Status;
 
 use super::call::{Call, get_wait};
-use super::read::{MAX_PAGE_BYTES, Prefix, authorize_member_read, get_visible_start, group_runs};
+use super::read::{
+    MAX_CERTIFIED_GROUPS, MAX_PAGE_BYTES, Prefix, authorize_member_read, certify_entries,
+    get_visible_start, group_runs,
+};
 
 /// A waiting call searches at most this often, so that a busy ledger does not wake it for each commit.
 const POLL_INTERVAL: Duration = Duration::from_millis(4);
@@ -22,6 +25,8 @@ const PUSH_INTERVAL: Duration = Duration::from_millis(16);
 const MAX_APPEND_LOOKUP_KEYS: usize = 1024;
 /// A search for more entries runs in the read pool, even if it is in memory.
 const MAX_BRIEF_COUNT: u64 = 64;
+/// The newest certificate dates a page if it is at most this much later than one without the page's entries.
+const MAX_SHARED_CERTIFICATE_DELAY_MS: u64 = 500;
 /// What a response takes per key, and per proof.
 const KEY_MATCH_BYTES: usize = 16;
 const MAX_PROOF_BYTES: usize = 4 << 10;
@@ -87,7 +92,7 @@ pub async fn select_entries(
     if request.repeats {
         return Err(Status::invalid_argument("`repeats` needs a framed connection"));
     }
-    select_page(&call, request).await.map(|(response, _)| response)
+    select_page(&call, request).await.map(|(response, ..)| response)
 }
 
 /// Answers a request that `repeats`. Also returns the next request, and its delay.
@@ -95,9 +100,12 @@ pub async fn select_next_entries(
     call: Call,
     mut request: proto::SelectEntriesRequest,
 ) -> Result<(proto::SelectEntriesResponse, (proto::SelectEntriesRequest, Duration)), Status> {
-    let (response, known_size) = select_page(&call, request.clone()).await?;
+    let (response, known_size, time_ms) = select_page(&call, request.clone()).await?;
     let has_later_entries = response.end_position < known_size.min(request.until_position);
     let is_backlog = has_later_entries && response.end_position > request.from_position;
+    if response.end_position == known_size {
+        request.known_time_ms = time_ms.unwrap_or(0);
+    }
     request.from_position = request.from_position.max(response.end_position);
     request.freshness.get_or_insert_default().known_size = known_size;
     Ok((response, (request, if is_backlog { Duration::ZERO } else { PUSH_INTERVAL })))
@@ -121,11 +129,36 @@ async fn list_positions(
     Ok(proto::SelectEntriesResponse { positions, end_position, ..Default::default() })
 }
 
-/// Also returns the size of the ledger that has answered.
+/// The entries of a page, its `end_position`, and their earliest certificates.
+type CertifiedSelection = (Vec<(Position, Entry)>, u64, Vec<proto::CertifiedGroup>);
+
+/// Reads more entries only while they need few certificates, because a page drops those beyond its last one.
+fn select_certified_entries(
+    reader: LedgerReader<'_>,
+    select_entries: impl Fn(usize) -> Result<(Vec<(Position, Entry)>, u64), StorageError>,
+    max_count: usize,
+) -> Result<CertifiedSelection, StorageError> {
+    let mut count = max_count.min(2 * MAX_CERTIFIED_GROUPS);
+    loop {
+        let (mut entries, mut end_position) = select_entries(count)?;
+        let selected_count = entries.len();
+        let groups = certify_entries(reader, &mut entries)?;
+        if entries.len() < selected_count {
+            end_position = entries[entries.len() - 1].0.next().0;
+        }
+        let growth_factor = MAX_CERTIFIED_GROUPS / groups.len().max(1);
+        if entries.len() < count || count == max_count || growth_factor < 4 {
+            return Ok((entries, end_position, groups));
+        }
+        count = max_count.min(count * growth_factor);
+    }
+}
+
+/// Also returns the size of the ledger that has answered, and the time of the response's certificate.
 async fn select_page(
     call: &Call,
     request: proto::SelectEntriesRequest,
-) -> Result<(proto::SelectEntriesResponse, u64), Status> {
+) -> Result<(proto::SelectEntriesResponse, u64, Option<u64>), Status> {
     let proto::SelectEntriesRequest { from_position, until_position, max_count, .. } = request;
     let selector = authorize_selector(call, request.selector)?;
     let freshness = request.freshness.unwrap_or_default();
@@ -135,7 +168,11 @@ async fn select_page(
         call.wait_for_size(proto::Freshness { min_size: until_position, ..freshness }).await?;
         let positions = start.min(until_position)..until_position;
         let count = count_entries(call, &selector, positions, max_count).await?;
-        return Ok((proto::SelectEntriesResponse { count, ..Default::default() }, until_position));
+        return Ok((
+            proto::SelectEntriesResponse { count, ..Default::default() },
+            until_position,
+            None,
+        ));
     }
     call.wait_for_size(freshness).await?;
     if request.awaits_entry {
@@ -146,7 +183,11 @@ async fn select_page(
     let positions = start.min(end)..end;
     let max_count = max_count.clamp(1, MAX_READ_LEAVES);
     if request.requests_positions {
-        return Ok((list_positions(call, selector, positions, max_count as usize).await?, size));
+        return Ok((
+            list_positions(call, selector, positions, max_count as usize).await?,
+            size,
+            None,
+        ));
     }
     let brief_count =
         count_entries(call, &selector, positions.clone(), max_count.min(MAX_BRIEF_COUNT + 1))
@@ -158,15 +199,21 @@ async fn select_page(
         true => MAX_PAGE_BYTES.min(brief_count as usize * max_entry_bytes as usize),
         false => MAX_PAGE_BYTES,
     });
+    let time_ms = prefix.get_time_ms();
+    let is_prefix_timely = time_ms.is_some_and(|time_ms| {
+        time_ms <= request.known_time_ms.saturating_add(MAX_SHARED_CERTIFICATE_DELAY_MS)
+    });
+    let needs_groups = request.with_earliest_certificates && !is_prefix_timely;
     let read = move |reader: LedgerReader<'_>| {
-        let (entries, end_position) = match brief_count {
-            0 => (Vec::new(), end),
-            _ => reader.select_entries(
-                &selector,
-                positions.clone(),
-                max_count as usize,
-                page_bytes,
-            )?,
+        let select_entries =
+            |count| reader.select_entries(&selector, positions.clone(), count, page_bytes);
+        let (entries, end_position, groups) = match brief_count {
+            0 => (Vec::new(), end, Vec::new()),
+            _ if needs_groups => {
+                select_certified_entries(reader, select_entries, max_count as usize)?
+            }
+            _ => select_entries(max_count as usize)
+                .map(|(entries, end)| (entries, end, Vec::new()))?,
         };
         let runs = group_runs(&entries);
         let run_positions = runs
@@ -179,6 +226,7 @@ async fn select_page(
             range_proof: prefix.prove_runs(reader, run_positions)?,
             runs,
             end_position,
+            groups,
             ..Default::default()
         })
     };
@@ -187,7 +235,7 @@ async fn select_page(
         false => call.read_ledger(page_bytes + MAX_PROOF_BYTES, read).await?,
     };
     call.record_runs("SelectEntries", None, &response.runs);
-    Ok((response, size))
+    Ok((response, size, time_ms))
 }
 
 /// Returns the head, and a size of the ledger that includes it.
@@ -269,9 +317,9 @@ fn read_earlier_head(
     stream: StreamKey,
     length: u64,
     size: u64,
-) -> Result<StreamHead, nuvale_storage::StorageError> {
+) -> Result<StreamHead, StorageError> {
     let Some(sequence) = length.checked_sub(1) else { return Ok(StreamHead::EMPTY) };
     let entry = reader.read_stream(stream, Some(sequence), 1, 0, size)?.pop();
-    let (_, entry) = entry.ok_or(nuvale_storage::StorageError::MissingHistory)?;
+    let (_, entry) = entry.ok_or(StorageError::MissingHistory)?;
     Ok(StreamHead { next_sequence: length, last_leaf_hash: entry.compute_leaf_hash() })
 }

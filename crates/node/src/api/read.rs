@@ -26,7 +26,7 @@ const MAX_BRIEF_PAGE_LEAVES: u64 = 8;
 /// Two hashes for each level of the largest tree.
 const MAX_PROOF_BYTES: usize = 4 << 10;
 /// A page ends after this many searches for a certificate.
-const MAX_CERTIFIED_GROUPS: usize = 32;
+pub(super) const MAX_CERTIFIED_GROUPS: usize = 32;
 /// Or after this long, because each search in archived history takes several round trips.
 const MAX_CERTIFICATION_DURATION: Duration = Duration::from_secs(1);
 const PROOF_WAIT_MS: u32 = 200;
@@ -46,6 +46,10 @@ impl Prefix {
         let certificate = (call.served.ledger.get_certificate())
             .ok_or_else(|| Status::unavailable("the node has no certificate yet"))?;
         Ok(Self { size: certificate.checkpoint().size, known_size, certificate: Some(certificate) })
+    }
+
+    pub fn get_time_ms(&self) -> Option<u64> {
+        self.certificate.as_ref().map(|certificate| certificate.header.timestamp_ms)
     }
 
     /// Proves the prefix from size 0 if that `is_allowed` and the hashes at `known_size` are archived.
@@ -270,7 +274,7 @@ fn count_entries_within(entries: &[(Position, Entry)], max_payload_bytes: u64) -
 }
 
 /// Shortens `entries` to those that the result covers.
-fn certify_entries(
+pub(super) fn certify_entries(
     reader: LedgerReader<'_>,
     entries: &mut Vec<(Position, Entry)>,
 ) -> Result<Vec<proto::CertifiedGroup>, StorageError> {

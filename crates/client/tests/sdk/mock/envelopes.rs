@@ -54,6 +54,7 @@ impl MockLedger {
             range_proof: self.prove_runs(0, runs.iter().map(|run| (run.first_position, 1))),
             end_position: last_run
                 .map_or(positions.end.min(self.get_size()), |run| run.first_position + 1),
+            groups: self.certify_selection(&request, &runs),
             runs,
             ..Default::default()
         }

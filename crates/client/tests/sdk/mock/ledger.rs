@@ -6,11 +6,12 @@ use std::time::UNIX_EPOCH;
 use bytes::Bytes;
 use nuvale_api::{encode_hashes, proto};
 use nuvale_execution::fixtures::ChainBuilder;
-use nuvale_types::encoding::encode;
+use nuvale_types::encoding::{decode, encode};
 use nuvale_types::fixtures::sign_configuration_record;
 use nuvale_types::merkle::{PartialTree, RangeProof, prove_consistency};
 use nuvale_types::{
-    Batch, Committee, Configuration, ControlRecord, Entry, Header, StreamKey, Submission,
+    Batch, Block, Certificate, Committee, Configuration, ControlRecord, Entry, Header, StreamKey,
+    Submission,
 };
 use proto::leaf::Content;
 
@@ -22,6 +23,8 @@ pub struct MockLedger {
     pub chain: ChainBuilder,
     pub tree: PartialTree,
     pub page_length: usize,
+    /// Whether the answer to a request has only the newest certificate.
+    pub postdates_selection: fn(&proto::SelectEntriesRequest) -> bool,
     leaves: Vec<Content>,
     /// Of each submission, with the size that it commits.
     certificates: Vec<(u64, Bytes)>,
@@ -36,6 +39,7 @@ impl MockLedger {
             chain,
             tree,
             page_length: PAGE_LENGTH,
+            postdates_selection: |_| false,
             leaves: Vec::new(),
             certificates: Vec::new(),
             blocks: Vec::new(),
@@ -111,6 +115,41 @@ impl MockLedger {
         self.leaves.push(Content::ConfigurationRecord(encode(&record).into()));
         let batch = self.chain.build_batch(Vec::new(), vec![ControlRecord::Configuration(record)]);
         self.chain.commit_batches(vec![batch]);
+    }
+
+    /// `run` has one entry.
+    fn certify_run(&self, run: &proto::EntryRun) -> proto::CertifiedGroup {
+        let position = run.first_position;
+        let (size, certificate) =
+            self.certificates.iter().find(|it| it.0 > position).unwrap().clone();
+        let proof = RangeProof::prove(&self.tree, 0..size, std::iter::once(position..position + 1));
+        let range_proof = encode_hashes(&proof.unwrap().hashes);
+        proto::CertifiedGroup {
+            entry_count: 1,
+            certificate,
+            range_proof,
+            ancestor_headers: Vec::new(),
+        }
+    }
+
+    /// Each group has the header before its entry's block, if that is of epoch 0.
+    pub fn certify_selection(
+        &self,
+        request: &proto::SelectEntriesRequest,
+        runs: &[proto::EntryRun],
+    ) -> Vec<proto::CertifiedGroup> {
+        if !request.with_earliest_certificates || (self.postdates_selection)(request) {
+            return Vec::new();
+        }
+        let certify_run = |run| {
+            let group = self.certify_run(run);
+            let header = decode::<Certificate>(&group.certificate).unwrap().header;
+            let parent = self.blocks.get((header.height.0 as usize).wrapping_sub(2));
+            let parent =
+                parent.map(|it| encode(&decode::<Block>(&it.block).unwrap().header).into());
+            proto::CertifiedGroup { ancestor_headers: Vec::from_iter(parent), ..group }
+        };
+        runs.iter().map(certify_run).collect()
     }
 
     pub fn encode_certificate(&self) -> Bytes {
@@ -211,20 +250,7 @@ impl MockLedger {
             })
             .collect();
         let range_proof = self.prove_runs(0, runs.iter().map(|run| (run.first_position, 1)));
-        let certify_run = |run: &proto::EntryRun| {
-            let position = run.first_position;
-            let (size, certificate) =
-                self.certificates.iter().find(|it| it.0 > position).unwrap().clone();
-            let proof =
-                RangeProof::prove(&self.tree, 0..size, std::iter::once(position..position + 1));
-            let range_proof = encode_hashes(&proof.unwrap().hashes);
-            proto::CertifiedGroup {
-                entry_count: 1,
-                certificate,
-                range_proof,
-                ancestor_headers: Vec::new(),
-            }
-        };
+        let certify_run = |run| self.certify_run(run);
         let groups = runs.iter().filter(|_| request.with_earliest_certificates).map(certify_run);
         proto::ReadStreamResponse {
             groups: groups.collect(),
