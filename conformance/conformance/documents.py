@@ -14,6 +14,7 @@ from .merkle import verify_range
 from .verifier import Verifier, normalize_hexadecimal
 
 ENTRY_FIELDS = {"member_id", "stream_id", "sequence", "salt", "payload_base64"}
+STATEMENT_MARKER = b"\t\t "
 
 
 @dataclass
@@ -29,6 +30,7 @@ def verify_file(verifier: Verifier, file: Iterable[bytes]) -> Summary:
     summary, checker = Summary(), ListChecker()
     indexes: dict[Stream, set[int]] = defaultdict(set)
     leaves: list[Json] = []
+    statements: list[Json] = []
 
     def parse_lines() -> Iterator[tuple[bytes, Json]]:
         lines = (it.removeprefix(codecs.BOM_UTF8) for chunk in file for it in chunk.splitlines())
@@ -45,6 +47,7 @@ def verify_file(verifier: Verifier, file: Iterable[bytes]) -> Summary:
             first_is_statement = "statement" in document
         is_uniform = first_is_statement == ("statement" in document)
         require(is_uniform, "a file with a statement has a line that is no part of one")
+        require(not line.startswith(STATEMENT_MARKER), "a statement lacks its first line")
         if "checkpoint" in document and "cutoff" not in document:
             verify_read(verifier, leaves, document)
             summary.hash_only_count += sum(len(leaf) == 2 for leaf in leaves)
@@ -61,16 +64,32 @@ def verify_file(verifier: Verifier, file: Iterable[bytes]) -> Summary:
         else:
             require(not leaves, "no checkpoint line follows the leaves of a read")
             verifier.verify_document(document, (following for _, following in documents))
+            if "statement" in document:
+                statements.append(document["statement"])
             if "sequence" in document:
                 stream = document["member_id"], document["stream_id"]
                 checker.record_line(line, stream, document["sequence"])
                 indexes[stream].add(document["sequence"])
     require(not leaves, "no checkpoint line follows the leaves of a read")
     checker.check_completeness()
+    summary.gaps += check_statement_ranges(statements)
     for key, values in indexes.items():
         pairs = pairwise(sorted(values))
         summary.gaps += [(key, left + 1, right - 1) for left, right in pairs if right - left > 1]
     return summary
+
+
+def check_statement_ranges(statements: list[Json]) -> list[tuple[Stream, int, int]]:
+    """Returns the gaps between the positions of valid statements."""
+    require(len({it["member_id"] for it in statements}) <= 1, "statements of several members")
+    ledger_start = {"cutoff": "", "checkpoint": {"size": 0}}
+    cutoffs = [(it.get("since", ledger_start), it["until"]) for it in statements]
+    times = [(since["cutoff"], until["cutoff"]) for since, until in cutoffs]
+    sizes = [(since["checkpoint"]["size"], until["checkpoint"]["size"]) for since, until in cutoffs]
+    times, sizes = (sorted(it for it in ranges if it[0] < it[1]) for ranges in (times, sizes))
+    for ranges in times, sizes:
+        require(all(left[1] <= right[0] for left, right in pairwise(ranges)), "statements overlap")
+    return [(None, left[1], right[0] - 1) for left, right in pairwise(sizes) if left[1] < right[0]]
 
 
 def verify_read(verifier: Verifier, leaves: list[Json], last_line: Json) -> None:

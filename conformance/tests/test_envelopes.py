@@ -75,7 +75,9 @@ def test_only_a_complete_statement_verifies(cli: Cli) -> None:
     summary = verify_file(verifier, lines)
     assert (summary.line_count, summary.gaps) == (5, [])
 
-    altered = [lines[:index] + lines[index + 1 :] for index in range(1, 5)]
+    altered = [lines[:index] + lines[index + 1 :] for index in range(5)]
+    other_lines = cli.fetch_lines("members/1.key", "statement", "--timeout=60s", "--until", since)
+    altered += [lines * 2, [*other_lines, *lines]]
     altered += [[*lines[:3], substitute, lines[4]] for substitute in (earlier, others[1], lines[4])]
     for extra in (earlier, lines[4]):
         altered += [[*lines, extra], [extra, *lines]]

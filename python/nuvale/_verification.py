@@ -16,6 +16,8 @@ class Gap(NamedTuple):
 class VerifiedLines(int):
     """The number of valid lines, with what those lines do not prove."""
 
+    statement_count: int
+    """The complete statements. Without one, nothing shows that no receipt is missing."""
     hash_only_count: int
     """The leaves that are proved by their hash alone, without a payload."""
     gap_count: int

@@ -145,6 +145,7 @@ fn build_verified_lines<'py>(py: Python<'py>, tally: &VerdictTally) -> PyResult<
     };
     let gaps = omissions.gaps.into_iter().map(convert_gap).collect::<PyResult<Vec<_>>>()?;
     let result = module.call_method1("VerifiedLines", (tally.line_count,))?;
+    result.setattr("statement_count", tally.statement_count)?;
     result.setattr("hash_only_count", omissions.hash_only_count)?;
     result.setattr("gap_count", omissions.gap_count)?;
     result.setattr("gaps", gaps)?;

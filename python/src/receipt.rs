@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use nuvale_client::format_json;
 use nuvale_client::{CommittedEntry, format_self_contained_line};
 use nuvale_types::envelope::EnvelopeFields;
 use nuvale_types::{EpochChain, StreamKey};
@@ -132,7 +133,7 @@ impl Receipt {
 
     /// Returns one line of JSON that `Cluster.verify_receipt` and `nuvale verify` accept.
     fn to_json(&self) -> String {
-        serde_json::to_string(&self.build_receipt()).expect("a receipt is valid JSON")
+        format_json(&self.build_receipt()).expect("a receipt is valid JSON")
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {

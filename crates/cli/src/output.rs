@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::future::OptionFuture;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use nuvale_client::format_json;
 use nuvale_client::{has_thread_pool, run_on_new_thread};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
@@ -74,7 +75,7 @@ pub fn print_line(text: impl Display) -> anyhow::Result<()> {
 
 /// Writes `value` to stdout as one line of JSON.
 pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
-    print_line(serde_json::to_string(value)?)
+    print_line(format_json(value)?)
 }
 
 /// Formats `items` on all cores, and writes the results in order while later ones are formatted.

@@ -13,7 +13,18 @@ use crate::session::Session;
 pub async fn print_receipt_pages(
     session: &mut Session,
     max_count: Option<u64>,
+    read_page: impl AsyncFnMut(u64) -> Result<Vec<Receipt>, Error>,
+) -> anyhow::Result<u64> {
+    print_pages_with(session, max_count, read_page, |page| print_receipts(page, Receipt::clone))
+        .await
+}
+
+/// Like [`print_receipt_pages`], and calls `print_page` with each page.
+pub async fn print_pages_with(
+    session: &mut Session,
+    max_count: Option<u64>,
     mut read_page: impl AsyncFnMut(u64) -> Result<Vec<Receipt>, Error>,
+    print_page: impl Fn(&[Receipt]) -> anyhow::Result<()>,
 ) -> anyhow::Result<u64> {
     let (progress, mut closed_stdout) =
         (start_progress_counter("receipts listed"), pin!(wait_until_stdout_closes()));
@@ -28,7 +39,7 @@ pub async fn print_receipt_pages(
             return Ok(printed_count);
         }
         session.save_checkpoint().await?;
-        print_receipts(&receipts, Receipt::clone)?;
+        print_page(&receipts)?;
         progress.inc(receipts.len() as u64);
         printed_count += receipts.len() as u64;
     }

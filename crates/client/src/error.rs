@@ -10,6 +10,7 @@ use nuvale_types::{
 };
 use tonic::{Code, Status};
 
+use crate::display_controls::is_display_control;
 use crate::{Fork, SignerError};
 
 /// Why one attempt on one node failed. Only [`NodeError::Fork`] proves anything about the ledger.
@@ -70,7 +71,7 @@ impl NodeError {
 
     /// Makes text from a node safe to log.
     pub(crate) fn sanitize_detail(detail: &str) -> String {
-        let characters = detail.chars().filter(|character| !character.is_control());
+        let characters = detail.chars().filter(|character| !is_display_control(*character));
         characters.take(Self::MAX_DETAIL_CHARACTERS).collect()
     }
 }

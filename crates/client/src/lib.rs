@@ -32,6 +32,7 @@ mod conflicting_epochs;
 mod connection;
 mod copy_check;
 mod copy_verification;
+mod display_controls;
 mod documents;
 mod entry_limits;
 mod envelopes;
@@ -60,6 +61,7 @@ pub use self::client::{Client, ClientOptions};
 pub use self::cluster::Cluster;
 pub use self::committed::CommittedEntry;
 pub use self::copy_check::WipeCheck;
+pub use self::display_controls::{format_json, is_display_control};
 pub use self::documents::{
     CertifiedLine, CutoffRelation, CutoffTracker, FileVerifier, Gap, InvalidLine, Line, LineResult,
     ListPart, ListWriter, MAX_DOCUMENT_BYTES, Omissions, ProvedFact, Verdict, VerdictTally,

@@ -7,6 +7,7 @@ use serde::Serialize;
 use serde_json::value::to_raw_value;
 
 use crate::Cluster;
+use crate::display_controls::write_json;
 use crate::parallel::map_in_parallel;
 
 /// The lines that one thread formats at a time.
@@ -22,7 +23,7 @@ struct SelfContainedLine<'line, T> {
 
 /// Appends `content` to `buffer` as one line of JSON.
 pub fn format_line(buffer: &mut Vec<u8>, content: &impl Serialize) -> serde_json::Result<()> {
-    serde_json::to_writer(&mut *buffer, content)?;
+    write_json(buffer, content)?;
     buffer.push(b'\n');
     Ok(())
 }
@@ -70,11 +71,21 @@ pub fn format_receipts(
     buffer: &mut Vec<u8>,
     receipts: impl IntoIterator<Item = Receipt>,
 ) -> serde_json::Result<()> {
+    format_prefixed_receipts(buffer, b"", receipts)
+}
+
+/// Each line starts with `prefix`.
+pub(crate) fn format_prefixed_receipts(
+    buffer: &mut Vec<u8>,
+    prefix: &[u8],
+    receipts: impl IntoIterator<Item = Receipt>,
+) -> serde_json::Result<()> {
     let mut receipts = receipts.into_iter().peekable();
     while let Some(first) = receipts.peek() {
         let shared = first.certificate.clone();
         let certificate = &to_raw_value(&shared)?;
         while let Some(receipt) = receipts.next_if(|next| Arc::ptr_eq(&next.certificate, &shared)) {
+            buffer.extend(prefix);
             format_line(buffer, &receipt.with_serialized_certificate(certificate))?;
         }
     }

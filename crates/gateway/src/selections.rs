@@ -8,7 +8,8 @@ use axum::response::{IntoResponse, Response};
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use nuvale_client::{
-    Error, ListPart, ListWriter, SelectionReader, TimeBound, format_receipts, format_statement_line,
+    Error, ListPart, ListWriter, SelectionReader, StatementReader, TimeBound, format_receipts,
+    format_statement_line,
 };
 use nuvale_types::{MemberId, Position, Receipt};
 use serde::Deserialize;
@@ -47,6 +48,7 @@ pub struct StatementQuery {
 }
 
 type ReadPage<Reader> = fn(&mut Reader, u64) -> BoxFuture<'_, Result<Vec<Receipt>, Error>>;
+type FormatChunk = fn(&mut Vec<u8>, Vec<Receipt>) -> serde_json::Result<()>;
 
 /// Formats up to `max_count` receipts of `reader`.
 fn format_pages<Reader: Send + 'static>(
@@ -54,13 +56,14 @@ fn format_pages<Reader: Send + 'static>(
     reader: Reader,
     max_count: u64,
     read_page: ReadPage<Reader>,
+    format_chunk: FormatChunk,
 ) -> impl Stream<Item = anyhow::Result<ListPart>> + Send + 'static {
     let format_page = move |(gateway, mut reader, max_count): (Arc<Gateway>, Reader, u64)| async move {
         let receipts = read_page(&mut reader, max_count).await?;
         gateway.checkpoint_saver.save_checkpoint()?;
         let state = (gateway, reader, max_count - receipts.len() as u64);
         anyhow::Ok(
-            (!receipts.is_empty()).then(|| (format_in_chunks(0, receipts, format_receipts), state)),
+            (!receipts.is_empty()).then(|| (format_in_chunks(0, receipts, format_chunk), state)),
         )
     };
     stream::try_unfold((gateway, reader, max_count), format_page).try_flatten()
@@ -71,9 +74,13 @@ fn format_selection(
     reader: SelectionReader,
     max_count: u64,
 ) -> impl Stream<Item = anyhow::Result<ListPart>> + use<> {
-    format_pages(gateway.clone(), reader, max_count, |reader, count| {
-        reader.next_page(count).boxed()
-    })
+    format_pages(
+        gateway.clone(),
+        reader,
+        max_count,
+        |reader, count| reader.next_page(count).boxed(),
+        format_receipts,
+    )
 }
 
 impl Gateway {
@@ -138,9 +145,13 @@ pub async fn read_statement(
         (gateway.client.read_statement(member_id, since, until.into()).await?, Vec::new());
     format_statement_line(&mut line, reader.statement(), &gateway.client.cluster().get_epochs())
         .map_err(anyhow::Error::from)?;
-    let parts = format_pages(gateway.clone(), reader, u64::MAX, |reader, count| {
-        reader.next_page(count).boxed()
-    });
+    let parts = format_pages(
+        gateway.clone(),
+        reader,
+        u64::MAX,
+        |reader, count| reader.next_page(count).boxed(),
+        StatementReader::format_marked_receipts,
+    );
     stream_pages(
         &gateway,
         connection,

@@ -129,11 +129,12 @@ def test_lists_and_statements_verify_only_if_they_are_complete(gateway, recipien
         assert [it["position"] for it in response.parse_lines()[header_count:]] == positions
         lines = response.body.splitlines(keepends=True)
         assert verify_body(gateway, response.body) == 200
-        for index in range(header_count, len(lines)):
+        for index in range(len(lines)):
             assert verify_body(gateway, b"".join(lines[:index] + lines[index + 1 :])) == 422, (
                 path,
                 index,
             )
+    assert verify_body(gateway, response.body * 2) == 422
     assert recipient.fetch_lines("/find?reference=absent") == []
     for path in [
         "/inbox?member_id=0",

@@ -140,7 +140,9 @@ def test_a_range_that_ends_in_the_future_is_said_to_be_open(cluster: LocalCluste
         assert len(list(cluster.create_client().list_receipts(9, until=tomorrow))) == 1
     for until, expected in [(tomorrow, "open"), (get_time(), "complete")]:
         result = run_client(cluster, "export", f"--until={until}")
-        assert (result.returncode, "range is open" in result.stderr) == (0, expected == "open")
+        assert (result.returncode, "range is open" in result.stderr) == (
+            (2, True) if expected == "open" else (0, False)
+        )
         for path in "/entries", "/streams/9/entries":
             with gateway.open_response("GET", f"{path}?{urlencode({'until': until})}") as response:
                 assert response.getheader("Nuvale-Time-Range") == expected

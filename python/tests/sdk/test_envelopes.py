@@ -7,6 +7,7 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
+from itertools import islice
 from typing import Any
 
 import pytest
@@ -231,6 +232,78 @@ def test_a_key_without_space_for_a_suffix_appends_no_piped_line(shared_cluster):
     assert parse_payloads(run_as_member(shared_cluster, 0, "find", reference)) == [b"c", b"d"]
 
 
+def test_a_received_receipt_has_the_time_of_its_entry(shared_cluster, stream_id):
+    sender, recipient = map(shared_cluster.create_client, (2, 3))
+    writer, reference, originals = sender.open_stream(stream_id), create_label(), []
+    since = sender.prove_cutoff(get_time()).time
+    # A page has at most 32 certificates, which are at least 250 ms apart.
+    for _ in range(35):
+        originals.append(writer.append(b"payment", to=[3], reference=reference))
+        time.sleep(0.3)
+    until, start = sender.prove_cutoff(get_time()).time, originals[0].position
+    for receipts in [
+        recipient.read_inbox(start),
+        islice(recipient.follow_inbox(start), len(originals)),
+        recipient.find_by_reference(reference),
+        recipient.read_statement(since=since, until=until)[1],
+        sender.read_statement(since=since, until=until)[1],
+    ]:
+        for receipt, original in zip(receipts, originals, strict=True):
+            assert receipt.position == original.position
+            assert receipt.recorded_at <= original.recorded_at + timedelta(seconds=1)
+
+
+def test_the_statements_of_a_file_are_of_one_member_and_disjoint(shared_cluster, stream_id):
+    client = shared_cluster.create_client(2)
+    writer, times = client.open_stream(stream_id), [client.prove_cutoff(get_time()).time]
+    for _ in range(3):
+        writer.append(b"payment", to=[1])
+        times.append(client.prove_cutoff(get_time()).time)
+
+    def read_text(start: int, end: int, member_id: int = 1) -> str:
+        bounds = f"--since={times[start].isoformat()}", f"--until={times[end].isoformat()}"
+        return run_as_member(shared_cluster, member_id, "statement", *bounds)
+
+    first, second, third = (read_text(start, start + 1) for start in range(3))
+    cluster = nuvale.Cluster(shared_cluster.cluster_file)
+    assert cluster.verify_lines((third + first + second).splitlines()).statement_count == 3
+    verify_text(shared_cluster, first + second + third)
+    verify_text(shared_cluster, first + third, expected_code=1, expected_error="1 gaps")
+    receipt = first.splitlines()[1]
+    assert cluster.verify_lines([receipt.strip()]).statement_count == 0
+    for text, message in [
+        (first + first, "overlaps"),
+        (read_text(0, 3) + second, "overlaps"),
+        (second + third + read_text(0, 2), "overlaps"),
+        (first + read_text(1, 2, member_id=2), "of member 2"),
+        (receipt, "lacks its first line"),
+    ]:
+        verify_text(shared_cluster, text, expected_code=1, expected_error=message)
+        with pytest.raises(nuvale.VerificationError, match=message):
+            cluster.verify_lines(text.splitlines())
+
+
+def test_no_output_has_the_display_controls_of_a_reference(shared_cluster):
+    reference = f"a\x9b2K\x85\u2028\u202e{create_label()}"
+    receipt = shared_cluster.create_client(0).append_once(b"a", reference, reference=reference)
+    found = run_as_member(shared_cluster, 0, "find", reference)
+    exported = run_as_member(shared_cluster, 0, "export", "--from", receipt.position)
+    for text in found, exported, receipt.to_json():
+        assert text.isascii()
+        assert json.loads(text)["envelope"]["reference"] == reference
+    options = "--show", "--cluster", shared_cluster.cluster_file, "-"
+    assert run_command(BINARY, "verify", *options, input=found).isascii()
+    arguments = "find", reference.upper()
+    run_as_member(shared_cluster, 0, *arguments, expected_code=1, expected_error="letter case")
+
+
+@pytest.mark.parametrize("command", [["export"], ["read"], ["list"], ["inbox"], ["find", "a"]])
+def test_no_command_prints_a_part_of_an_open_range(shared_cluster, command):
+    arguments = *command, f"--until={(get_time() + timedelta(days=1)).isoformat()}"
+    options = {"expected_code": 2, "expected_error": "range is open"}
+    assert run_as_member(shared_cluster, 0, *arguments, **options) == ""
+
+
 def test_a_statement_verifies_only_if_it_is_complete(shared_cluster, stream_id):
     bank, other = map(shared_cluster.create_client, (1, 2))
     writer = other.open_stream(stream_id)
@@ -263,7 +336,7 @@ def test_a_statement_verifies_only_if_it_is_complete(shared_cluster, stream_id):
     audit = json.loads(run_command(BINARY, "audit", *options, input=text))
     assert {"member_id": 1, "sent_count": 3, "received_count": 3} in audit["range"]["members"]
     cluster, lines = nuvale.Cluster(shared_cluster.cluster_file), text.splitlines()
-    assert cluster.verify_lines([statement.to_json(), *lines[1:]] * 2) == 14
+    assert cluster.verify_lines([statement.to_json(), *lines[1:]]) == 7
 
     altered = [lines[:index] + lines[index + 1 :] for index in range(1, 7)]
     altered += [[*lines[:5], substitute, lines[6]] for substitute in [lines[4], lines[1]]]

@@ -37,7 +37,7 @@ pub async fn run(Arguments { reference, times, client }: Arguments) -> anyhow::R
     let count = print_matches.await.map_err(classify_as_unknown)?;
     ensure!(
         count > 0 || is_stdout_closed(),
-        "no entry that this key may read has the reference {reference:?}"
+        "no entry that this key may read has the reference {reference:?}. References compare byte for byte, so check its letter case"
     );
     Ok(())
 }

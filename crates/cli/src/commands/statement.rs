@@ -1,13 +1,13 @@
 //! `nuvale statement`.
 
 use anyhow::Context;
-use nuvale_client::{TimeBound, TimeRange, format_statement_line};
-use nuvale_types::MemberId;
+use nuvale_client::{StatementReader, TimeBound, TimeRange, format_statement_line};
+use nuvale_types::{MemberId, Receipt};
 
 use crate::exit::ClassifyError;
 use crate::options::ClientOptions;
-use crate::output::print_bytes;
-use crate::receipt_pages::print_receipt_pages;
+use crate::output::{print_bytes, print_in_parallel};
+use crate::receipt_pages::print_pages_with;
 use crate::session::Session;
 
 /// Print everything that a member has sent and received between two cutoffs, for `nuvale verify`
@@ -44,7 +44,11 @@ pub async fn run(Arguments { member, since, until, client }: Arguments) -> anyho
         (session.client.read_statement(member_id, since, until.into()).await?, Vec::new());
     format_statement_line(&mut line, reader.statement(), &session.client.cluster().get_epochs())?;
     print_bytes(&line)?;
-    print_receipt_pages(&mut session, None, async |max_count| reader.next_page(max_count).await)
-        .await
-        .map(drop)
+    let read_page = async |max_count| reader.next_page(max_count).await;
+    let print_page = |receipts: &[Receipt]| {
+        print_in_parallel(receipts, |receipts, buffer| {
+            StatementReader::format_marked_receipts(buffer, receipts.iter().cloned())
+        })
+    };
+    print_pages_with(&mut session, None, read_page, print_page).await.map(drop)
 }

@@ -5,6 +5,7 @@ use std::fmt;
 
 use anyhow::{anyhow, ensure};
 use futures::future::join_all;
+use nuvale_client::is_display_control;
 use nuvale_client::{Client, NodeReport, NodeState, NodeStatus};
 use nuvale_health::{add_avoidable_losses, add_broken_links, amend_summary, is_no_action_summary};
 use nuvale_types::{Committee, Epoch, FormatVersion, NodeId, View};
@@ -258,7 +259,7 @@ fn summarize_node(report: &NodeReport) -> NodeSummary {
 
 /// A faulty node's text must not move the cursor or add a line.
 fn format_cell(value: Option<impl ToString>) -> String {
-    value.map_or_else(|| "-".to_owned(), |value| value.to_string().replace(char::is_control, " "))
+    value.map_or_else(|| "-".to_owned(), |value| value.to_string().replace(is_display_control, " "))
 }
 
 impl fmt::Display for ClusterSummary {

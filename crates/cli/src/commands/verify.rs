@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use indicatif::ProgressBar;
 use nuvale_api::epoch_file::read_epochs_from;
+use nuvale_client::format_json;
 use nuvale_client::{
     CutoffTracker, FileVerifier, InvalidLine, Omissions, ProvedFact, Verdict, VerdictTally,
 };
@@ -150,8 +151,8 @@ fn describe_fact(verdict: &Verdict, epochs: &EpochChain) -> Option<String> {
             // Both forms escape what a terminal would interpret.
             let payload = str::from_utf8(payload)
                 .map_or_else(|_| format!("{payload:?}"), |text| format!("{text:?}"));
-            let envelope =
-                entry.get_envelope().map(|fields| serde_json::json!(fields.to_envelope()));
+            let envelope = (entry.get_envelope())
+                .map(|fields| format_json(&fields.to_envelope()).expect("it is valid JSON"));
             let envelope =
                 envelope.map_or_else(String::new, |json| format!(", with the envelope {json}"));
             format!(

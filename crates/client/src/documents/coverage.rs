@@ -21,7 +21,7 @@ pub struct Omissions {
 }
 
 /// The sequence numbers that are missing between two entries of a stream, or without a stream, the
-/// positions that are missing between two reads.
+/// positions that are missing between two reads or statements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Gap {
     #[serde(skip_serializing_if = "Option::is_none")]

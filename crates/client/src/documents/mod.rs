@@ -25,9 +25,10 @@ pub use self::cutoffs::{CutoffRelation, CutoffTracker};
 use self::evidence::OpenEvidence;
 pub use self::groups::{Line, MAX_DOCUMENT_BYTES, read_document_group};
 use self::lists::ListChecker;
+pub(crate) use self::lists::STATEMENT_MARKER;
 pub use self::lists::{ListPart, ListWriter};
-use self::statements::OpenStatement;
 pub use self::statements::format_statement_line;
+use self::statements::{OpenStatement, StatementRanges};
 pub use self::tally::{InvalidLine, VerdictTally};
 
 /// What a valid receipt or proof shows.
@@ -114,7 +115,7 @@ pub fn verify_cutoff(epochs: &mut EpochChain, json: &[u8]) -> anyhow::Result<Cut
 /// Returns one result per item of `lines`, and adds the epochs that they prove to `epochs`. Each
 /// item is a whole document.
 pub fn verify_lines(epochs: &mut EpochChain, lines: &[impl AsRef<[u8]> + Sync]) -> Vec<LineResult> {
-    let mut verifier = FileVerifier::default();
+    let mut verifier = FileVerifier::with_statement_checks();
     let verdicts = verifier.record_results((1..).zip(check_documents(epochs, lines)));
     let mut results = Vec::with_capacity(lines.len());
     // These replace the result of a line that has a verdict of its own.
@@ -143,6 +144,8 @@ pub struct FileVerifier {
     list_checker: Option<ListChecker>,
     /// Stays after its last receipt, because only another statement may follow that.
     open_statement: Option<OpenStatement>,
+    /// Present if the file's statements must be of one member, and disjoint.
+    statement_ranges: Option<StatementRanges>,
     /// The first line that is no part of a statement. A reader would sum it with a later one's receipts.
     first_other_line_number: Option<u64>,
 }
@@ -158,9 +161,14 @@ struct OpenRead {
 }
 
 impl FileVerifier {
-    /// A verifier that also refuses an incomplete list of a [`ListWriter`].
+    fn with_statement_checks() -> Self {
+        Self { statement_ranges: Some(StatementRanges::default()), ..Self::default() }
+    }
+
+    /// A verifier that also refuses an incomplete list of a [`ListWriter`], the marked receipts of a statement
+    /// without its first line, and statements that overlap or are of several members.
     pub fn with_list_checks() -> Self {
-        Self { list_checker: Some(ListChecker::default()), ..Self::default() }
+        Self { list_checker: Some(ListChecker::default()), ..Self::with_statement_checks() }
     }
 
     /// Call it at the end of the file, in place of [`Self::finish`]. Adds the verdicts on incomplete lists.
@@ -257,6 +265,7 @@ impl FileVerifier {
                 let stream = StreamKey { member_id: entry.member_id, stream_id: entry.stream_id };
                 (Some(stream), Some(entry.sequence))
             }
+            Ok(Checked::Statement(..)) => return checker.record_statement(),
             Ok(_) => return,
             Err(_) => return self.list_checker = None,
         };
@@ -273,8 +282,12 @@ impl FileVerifier {
             let (result, fact) = match checked {
                 Ok(Checked::Statement(statement, positions)) => {
                     self.open_statement =
-                        Some(OpenStatement::new(line_number, &statement, positions));
-                    (Ok(None), Some(ProvedFact::Statement(statement)))
+                        Some(OpenStatement::new(line_number, &statement, positions.clone()));
+                    let ranges = self.statement_ranges.as_mut();
+                    match ranges.map(|it| it.record_statement(&statement, positions)) {
+                        Some(Err(error)) => (Err(error), None),
+                        _ => (Ok(None), Some(ProvedFact::Statement(statement))),
+                    }
                 }
                 Ok(Checked::Leaf { position, leaf_hash, content }) => {
                     verdicts.extend(self.push_leaf(line_number, position, leaf_hash, content));

@@ -1,9 +1,11 @@
-//! Checks that the receipts after a statement's first line are all that it counts.
+//! Checks that the receipts after a statement's first line are all that it counts, and that the statements of a
+//! file count no entry twice.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{anyhow, ensure};
-use nuvale_types::{Entry, EpochChain, MemberId, MemberStatement, Position};
+use nuvale_types::{BlockTime, Entry, EpochChain, MemberId, MemberStatement, Position};
 use serde::Serialize;
 
 use crate::format_self_contained_line;
@@ -78,4 +80,44 @@ impl OpenStatement {
             self.missing_received_count
         )
     }
+}
+
+/// The statements of one file so far.
+#[derive(Clone, Default)]
+pub(super) struct StatementRanges {
+    member_id: Option<MemberId>,
+    /// The end of each range, by its start. `None` is the ledger's start.
+    times: BTreeMap<Option<BlockTime>, Option<BlockTime>>,
+    /// The same for positions, because cutoffs from both sides of a recovery may contradict each other.
+    positions: BTreeMap<u64, u64>,
+}
+
+impl StatementRanges {
+    /// Fails if `statement`, which covers `positions`, is of another member or overlaps an earlier one.
+    pub fn record_statement(
+        &mut self,
+        statement: &MemberStatement,
+        positions: Range<u64>,
+    ) -> anyhow::Result<()> {
+        let MemberStatement { member_id, since, until, .. } = statement;
+        let expected_id = *self.member_id.get_or_insert(*member_id);
+        ensure!(
+            *member_id == expected_id,
+            "this statement is of member {member_id}, and the file's first one of member {expected_id}: keep them in separate files"
+        );
+        let times = since.as_ref().map(|it| it.cutoff.time)..Some(until.cutoff.time);
+        ensure!(
+            insert_disjoint_range(&mut self.times, times)
+                && insert_disjoint_range(&mut self.positions, positions),
+            "this statement overlaps an earlier one of the file, so entries would count twice"
+        );
+        Ok(())
+    }
+}
+
+/// Returns false if `range` overlaps one of `ranges`.
+fn insert_disjoint_range<T: Ord + Copy>(ranges: &mut BTreeMap<T, T>, range: Range<T>) -> bool {
+    range.is_empty()
+        || ranges.range(..range.end).next_back().is_none_or(|(_, end)| *end <= range.start)
+            && ranges.insert(range.start, range.end).is_none()
 }

@@ -6,6 +6,7 @@ use serde::Serialize;
 
 use super::coverage::{Coverage, Omissions};
 use super::{ProvedFact, Verdict};
+use crate::display_controls::is_display_control;
 
 /// Further invalid lines are only counted.
 const MAX_REPORTED_ERRORS: u64 = 20;
@@ -16,6 +17,8 @@ const MAX_ERROR_CHARACTERS: usize = 1000;
 pub struct VerdictTally {
     pub line_count: u64,
     invalid_count: u64,
+    /// Without a statement, valid receipts do not show that none is missing.
+    pub statement_count: u64,
     #[serde(skip)]
     error_count: u64,
     #[serde(skip)]
@@ -38,6 +41,10 @@ impl VerdictTally {
         self.line_count += document_count;
         match fact {
             Some(ProvedFact::Statement(statement)) => {
+                let start = statement.since.as_ref().map_or(0, |it| it.cutoff.checkpoint.size);
+                let end = statement.until.cutoff.checkpoint.size;
+                self.coverage.record_run(None, start.min(end)..end);
+                self.statement_count += 1;
                 self.statement_entry_count =
                     statement.sent_count.saturating_add(statement.received_count);
             }
@@ -62,7 +69,7 @@ impl VerdictTally {
         self.error_count += 1;
         (self.error_count <= MAX_REPORTED_ERRORS).then(|| {
             let message = format!("{:.MAX_ERROR_CHARACTERS$}", format!("{error:#}"));
-            InvalidLine { line_number, message: message.replace(char::is_control, " ") }
+            InvalidLine { line_number, message: message.replace(is_display_control, " ") }
         })
     }
 

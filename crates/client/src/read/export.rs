@@ -14,6 +14,7 @@ use super::leaf_reader::Reader;
 use super::member_reader::MemberReader;
 use super::position_search::PositionSearch;
 use super::times::TimeRange;
+use crate::display_controls::format_json;
 use crate::{Client, Error};
 
 /// The pages whose times are being fetched while the caller processes an earlier one.
@@ -220,8 +221,7 @@ pub fn format_rows(rows: &[DatedEntry], format: RowFormat, buffer: &mut Vec<u8>)
             let quote = if payload.starts_with('+') { "'" } else { "" };
             let envelope =
                 entry.get_envelope().filter(|_| format == RowFormat::JsonLines).map(|fields| {
-                    let json =
-                        serde_json::to_string(&fields.to_envelope()).expect("it is valid JSON");
+                    let json = format_json(&fields.to_envelope()).expect("it is valid JSON");
                     format!("\"envelope\":{json},")
                 });
             let envelope = envelope.unwrap_or_default();

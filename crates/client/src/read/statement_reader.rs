@@ -18,6 +18,8 @@ use super::pager::Pager;
 use super::selection_reader::SelectionReader;
 use super::times::require_size;
 use crate::client::Node;
+use crate::documents::STATEMENT_MARKER;
+use crate::line_formatter::format_prefixed_receipts;
 use crate::{Client, CommittedEntry, Error, NodeError};
 
 /// A node's answer without its signature.
@@ -55,8 +57,11 @@ impl Client {
             stated;
         let build_pager = |range: proto::SequenceRange| {
             let stream = StreamKey { member_id, stream_id: StreamId(range.stream_id) };
-            let query =
-                EntryQuery { stream, choice: CertificateChoice::Newest, is_range_committed: true };
+            let query = EntryQuery {
+                stream,
+                choice: CertificateChoice::Earliest,
+                is_range_committed: true,
+            };
             let mut pager = Pager::new(self.clone(), query);
             pager.push_ranges(Some(range.start..range.end));
             pager
@@ -137,6 +142,15 @@ pub struct StatementReader {
 impl StatementReader {
     pub fn statement(&self) -> &MemberStatement {
         &self.statement
+    }
+
+    /// Like [`crate::format_receipts`], with white space before each line by which a verifier notices that the
+    /// statement's first line is missing.
+    pub fn format_marked_receipts(
+        buffer: &mut Vec<u8>,
+        receipts: impl IntoIterator<Item = Receipt>,
+    ) -> serde_json::Result<()> {
+        format_prefixed_receipts(buffer, STATEMENT_MARKER, receipts)
     }
 
     /// Returns up to `max_count` receipts, and none after the last. After an error or a cancellation, the next

@@ -98,12 +98,22 @@ pub struct ListChecker {
     unindexed_list: Option<(u64, u64)>,
     /// The first line of the first such list that is incomplete.
     unindexed_defect: Option<u64>,
+    has_statement: bool,
+    /// The first receipt of a statement that no statement's first line precedes.
+    headless_line_number: Option<u64>,
 }
 
 impl ListChecker {
+    pub fn record_statement(&mut self) {
+        self.has_statement = true;
+    }
+
     /// `line` is valid. Only the `checkpoint` line of a read has no `index`.
     pub fn record_line(&mut self, line_number: u64, line: &[u8], key: ListKey, index: Option<u64>) {
         let markers = Markers::parse_line(line);
+        if markers.is_of_statement && !self.has_statement {
+            self.headless_line_number.get_or_insert(line_number);
+        }
         if markers.is_start
             && let Some((start, _)) = self.unindexed_list.take()
         {
@@ -146,6 +156,8 @@ impl ListChecker {
         let unindexed_defect = self.unindexed_defect.or(self.unindexed_list.unzip().0);
         let defect = "the list that starts on this line is incomplete: request it again";
         defects.extend(unindexed_defect.map(|line_number| (line_number, defect.into())));
+        let defect = "the statement that has this line is incomplete: it lacks its first line";
+        defects.extend(self.headless_line_number.map(|line_number| (line_number, defect.into())));
         for (key, mut group) in self.groups {
             group.interrupt_list(0);
             let lists = group.interrupted_lists.into_iter();

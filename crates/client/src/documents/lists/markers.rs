@@ -6,6 +6,8 @@ pub const START_MARKER: &[u8] = b" \t ";
 pub const UNINDEXED_START_MARKER: &[u8] = b" \t  ";
 /// Replaces the last brace of the last line.
 pub const END_MARKER: &[u8] = b" \t }";
+/// Precedes each receipt of a statement.
+pub const STATEMENT_MARKER: &[u8] = b"\t\t ";
 /// Precedes the last line, and each line after a gap. The number of earlier lines of the list
 /// follows in binary, with a space for 0 and a tab for 1.
 const COUNT_MARKER: &[u8] = b"\t \t";
@@ -23,6 +25,7 @@ pub struct Markers {
     /// Present if the line has a count marker.
     pub preceding_count: Option<u64>,
     pub is_end: bool,
+    pub is_of_statement: bool,
 }
 
 impl Markers {
@@ -37,6 +40,7 @@ impl Markers {
             is_unindexed_start: line.starts_with(UNINDEXED_START_MARKER),
             preceding_count: line.strip_prefix(COUNT_MARKER).map(parse_digits),
             is_end: line.trim_ascii_end().ends_with(END_MARKER),
+            is_of_statement: line.starts_with(STATEMENT_MARKER),
         }
     }
 }

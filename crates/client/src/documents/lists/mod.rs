@@ -10,4 +10,5 @@ mod tests;
 mod writer;
 
 pub(super) use self::checker::ListChecker;
+pub use self::markers::STATEMENT_MARKER;
 pub use self::writer::{ListPart, ListWriter};
