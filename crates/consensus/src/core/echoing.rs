@@ -28,7 +28,7 @@ struct QueuedEcho {
 pub(super) struct EchoQueue {
     /// The last block that was queued in this view.
     tip: Option<BlockId>,
-    /// B4: the height of the last queued block with a stale leaf, or 0.
+    /// B4: the height of the last queued block that is ahead or has a stale leaf, or 0.
     stale_height: Height,
     queued: VecDeque<QueuedEcho>,
     /// The blocks whose echoes the request in flight asks for.

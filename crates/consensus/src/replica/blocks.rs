@@ -251,7 +251,7 @@ impl Replica {
         }
         self.measure_commit(&commit);
         self.roles.record_commit(&commit);
-        self.anchor_watch.record_commit(&commit, self.core.view(), now);
+        self.anchor_watch.record_commit(&commit, self.core.chain(), self.core.view(), now);
         if let Some(proposer) = &mut self.proposer {
             proposer.record_commit(&commit, self.roles.get_roles());
         }

@@ -230,14 +230,14 @@ impl Replica {
         let timeout = self.pacemaker.get_view_timeout(self.environment.now());
         let is_behind = self.catch_up.is_transferring(chain) || chain.is_far_behind();
         self.availability.scan_pool(timeout, is_behind, chain, &mut self.environment);
-        // B6: an anchor is due like a batch without entries, which the leader paces.
-        // So is an offer that no quorum confirms, because a new view may be what a voter needs.
-        let start_times =
-            [self.anchor_watch.find_start_time(), self.availability.find_oldest_offer_time()];
-        let due_at = start_times.into_iter().flatten().min();
-        let due_at = due_at.map(|time| time + self.config.settings.max_view_timeout);
-        let offered_at =
-            self.availability.find_oldest_confirmed_time().into_iter().chain(due_at).min();
+        let settings = &self.config.settings;
+        let due_times = [
+            self.availability.find_oldest_confirmed_time(),
+            // An offer that no quorum confirms counts too, because a new view may be what a voter needs.
+            self.availability.find_oldest_offer_time().map(|time| time + settings.max_view_timeout),
+            self.anchor_watch.find_due_time(settings),
+        ];
+        let offered_at = due_times.into_iter().flatten().min();
         if !is_behind && chain.has_certificate_in(view) && self.pacemaker.is_leader_disputed() {
             self.availability.start_sample(chain, &mut self.environment);
         }

@@ -7,7 +7,7 @@ use super::MAX_CLOCK_OFFSET_MS;
 use crate::BlockKey;
 use crate::core::{Chain, get_parent_key, get_ref_key};
 
-/// B3: how far a header may be ahead of a voter's time.
+/// B3, B4: how far a header may be ahead of a voter's time.
 const MAX_AHEAD_MS: u64 = 2_000;
 /// B2: how far a leader follows a base that is ahead. Correct clocks differ by the rest of `MAX_AHEAD_MS`.
 const MAX_BASE_LEAD_MS: u64 = MAX_AHEAD_MS - 2 * MAX_CLOCK_OFFSET_MS;
@@ -21,9 +21,10 @@ pub(super) fn is_far_ahead(timestamp_ms: u64, clock_ms: u64) -> bool {
     timestamp_ms > clock_ms.saturating_add(MAX_ERROR_MS)
 }
 
-/// B4: whether a header with `timestamp_ms` is not stale, whatever its block holds.
+/// B4: whether a header with `timestamp_ms` is neither stale nor ahead, whatever its chain holds.
 pub(crate) fn is_near_clock(timestamp_ms: u64, clock_ms: u64) -> bool {
-    timestamp_ms.abs_diff(clock_ms) <= MAX_ERROR_MS
+    (clock_ms.saturating_sub(MAX_ERROR_MS)..=clock_ms.saturating_add(MAX_AHEAD_MS))
+        .contains(&timestamp_ms)
 }
 
 /// The anchor that `block` is the first to name: its `prepared` block, if that is of the same view.
@@ -100,8 +101,9 @@ pub(crate) fn choose_header_time(
 pub(crate) struct TimeVerdict {
     /// B3: the vote may be sent, and so make the header an anchor or that of a certificate.
     pub may_send_vote: bool,
-    /// B4: the block appends a leaf at a time that this node cannot confirm.
-    pub has_stale_leaf: bool,
+    /// B4: the header is ahead, or stale with a leaf. Nothing is signed for it or a descendant until a
+    /// quorum has certified it.
+    pub needs_certificate: bool,
 }
 
 /// B3, B4: judges the validated block `key`, which is not committed.
@@ -112,13 +114,13 @@ pub(crate) fn judge_header_time(chain: &Chain, key: BlockKey, clock_ms: u64) -> 
     let (time_ms, parent) = (header.timestamp_ms, get_parent_key(header));
     let Bounds { anchor_ms, view_ms } = find_bounds(chain, parent, header.view, clock_ms);
     let max_ms = clock_ms.saturating_add(MAX_AHEAD_MS).max(anchor_ms).max(closed_until_ms);
-    let is_stale = time_ms < clock_ms.saturating_sub(MAX_ERROR_MS)
-        || is_far_ahead(time_ms, clock_ms) && time_ms > closed_until_ms;
+    let is_stale = time_ms < clock_ms.saturating_sub(MAX_ERROR_MS);
     let has_leaf =
         chain.find_extendable(parent).is_some_and(|it| it.checkpoint.size < header.checkpoint.size);
     TimeVerdict {
         may_send_vote: !is_stale && (anchor_ms.max(view_ms)..=max_ms).contains(&time_ms),
-        has_stale_leaf: is_stale && has_leaf,
+        // T3 passes a time that is ahead on to later leaves, so an empty block is no exception.
+        needs_certificate: time_ms > max_ms || is_stale && has_leaf,
     }
 }
 

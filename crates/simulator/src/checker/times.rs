@@ -1,6 +1,6 @@
 //! The invariants of block times. With any clocks, no leaf after a close record is dated before that record's
 //! time (T4). While at most `f` nodes are faulty or have wrong clocks, block times do not decrease, and neither
-//! they nor certificates are ahead of the true time (B3).
+//! they nor certificates are ahead of the true time (B3). With an echo round, no header is ahead when it commits (B4).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -122,13 +122,19 @@ impl Checker {
         true_time: Timestamp,
     ) -> Result<(), Violation> {
         let certified = &commit.certificate.header;
+        let committee = self.get_committee(certified.epoch).clone();
         let max_time_ms = (!self.clocks.has_exceeded_fault_model)
             .then_some(true_time.as_millis() as u64 + MAX_AHEAD_MS);
-        if let Some(max_ms) = max_time_ms.filter(|max_ms| certified.timestamp_ms > *max_ms) {
-            let (height, actual_ms) = (certified.height, certified.timestamp_ms);
+        let headers = commit.blocks.iter().map(|block| &block.full_block.block.header);
+        // C6 rebuilds a chain from logged blocks, which need no lock.
+        let locked = headers.filter(|_| committee.has_echo_round() && !certified.is_recovery());
+        let latest = locked.fold(certified, |latest, header| {
+            std::cmp::max_by_key(latest, header, |header| header.timestamp_ms)
+        });
+        if let Some(max_ms) = max_time_ms.filter(|max_ms| latest.timestamp_ms > *max_ms) {
+            let (height, actual_ms) = (latest.height, latest.timestamp_ms);
             return Err(Violation::WrongTime { height, actual_ms, expected_ms: 0..=max_ms });
         }
-        let committee = self.get_committee(certified.epoch).clone();
         let mut blocks = commit.blocks.iter();
         blocks.try_for_each(|block| self.block_times.check_block(block, &committee, max_time_ms))
     }

@@ -184,7 +184,7 @@ fn appends_continue_however_many_nodes_logged_a_block_before_a_correction() -> R
     Ok(())
 }
 
-fn find_last_header(simulation: &Simulation, host: usize) -> Option<Header> {
+pub fn find_last_header(simulation: &Simulation, host: usize) -> Option<Header> {
     simulation.get_log_records(host).iter().rev().find_map(|record| match record {
         LogRecord::Block(it) => Some(it.block.header),
         _ => None,
@@ -275,21 +275,25 @@ fn collect_vote(
     Ok(vote_count.load(Ordering::Relaxed) > 0)
 }
 
+/// B4: a child that is ahead also keeps its descendants from getting a vote.
 #[test]
 fn a_block_at_the_upper_limit_binds_its_child_on_a_slower_clock() -> Result<(), Violation> {
-    let (mut simulation, [leader, _, host]) = start_cluster()?;
-    simulation.run_for(Duration::from_secs(1))?;
-    simulation.corrupt_host(leader)?;
-    simulation.set_clock_error(host, 200);
-    let (now_ms, link) = (simulation.get_wall_time_ms(), (leader, host));
-    assert!(collect_vote(&mut simulation, link, now_ms + 2_190)?);
-    simulation.set_clock_error(host, 0);
-    for timestamp_ms in [now_ms - MONTH_MS as u64, now_ms, now_ms + 2_189, now_ms + 2_191, u64::MAX]
+    for (offset_ms, is_ahead) in
+        [(-MONTH_MS, false), (0, false), (2_189, true), (2_191, true), (i64::MAX, true)]
     {
-        assert!(!collect_vote(&mut simulation, link, timestamp_ms)?, "{timestamp_ms}");
+        let (mut simulation, [leader, _, host]) = start_cluster()?;
+        simulation.run_for(Duration::from_secs(1))?;
+        simulation.corrupt_host(leader)?;
+        simulation.set_clock_error(host, 200);
+        let (now_ms, link) = (simulation.get_wall_time_ms(), (leader, host));
+        assert!(collect_vote(&mut simulation, link, now_ms + 2_190)?);
+        simulation.set_clock_error(host, 0);
+        let child_ms =
+            if offset_ms == i64::MAX { u64::MAX } else { now_ms.saturating_add_signed(offset_ms) };
+        assert!(!collect_vote(&mut simulation, link, child_ms)?, "{offset_ms}");
+        simulation.run_for(Duration::from_millis(200))?;
+        assert_eq!(collect_vote(&mut simulation, link, now_ms + 2_191)?, !is_ahead, "{offset_ms}");
     }
-    simulation.run_for(Duration::from_millis(200))?;
-    assert!(collect_vote(&mut simulation, link, now_ms + 2_191)?);
     Ok(())
 }
 

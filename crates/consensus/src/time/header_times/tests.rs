@@ -87,18 +87,19 @@ fn a_header_at_closed_until_is_never_too_far_ahead() {
     let record = sign_close_record(branch.state.committee(), until_ms);
     let branch = branch.set_timestamp(until_ms).add_close_record(&record);
     assert_times(&branch, 2, (until_ms, until_ms), until_ms);
-    assert!(!judge_child(&branch, until_ms).has_stale_leaf);
+    assert!(!judge_child(&branch, until_ms).needs_certificate);
 }
 
 #[test]
-fn only_a_leaf_that_is_over_10_s_from_the_clock_is_stale() {
+fn only_a_leaf_that_is_over_10_s_old_or_over_2_s_ahead_needs_a_certificate() {
     for (time_ms, is_stale) in [
         (NOW_MS - 10_001, true),
         (NOW_MS - 10_000, false),
-        (NOW_MS + 10_000, false),
+        (NOW_MS + 2_000, false),
+        (NOW_MS + 2_001, true),
         (NOW_MS + 10_001, true),
     ] {
-        assert_eq!(judge_child(&build_branch(0, 0), time_ms).has_stale_leaf, is_stale);
+        assert_eq!(judge_child(&build_branch(0, 0), time_ms).needs_certificate, is_stale);
     }
 }
 

@@ -1,0 +1,32 @@
+# Bounding a block time by the commit
+
+## Problem
+
+A block's time is the highest header time since the last anchor, capped by the next anchor. The rules bounded it by the moment at which it became final, and a leader chooses that moment.
+A member cares about the moment of its receipt: [one leader](bugs/bug-leader-postdates-acknowledged-entry.md) put 34 s between the two, and an outage could put any time between them.
+T3 cannot change in existing format versions, because signed cutoffs would change. So only signatures can be withheld.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Followers demand an anchor after every entry | Not built. The receipt precedes the anchor, so a leader that goes silent, or an outage, still dates the entry. It would also add a timer to every append |
+| Send no vote for a leaf above a header that is ahead | Not built. The unsent vote and the lock still make both blocks the next base, whose commit acknowledges the entry |
+| Sign nothing for a leaf above such a header | Not built. It is sound with an echo round, but honest leaders would need a phase without leaves, which those of 0.8.0 lack |
+| Nodes delay the receipt until the anchor | Not built. It costs up to 300 ms per append, and any one node can hand out the certificate |
+| **Sign nothing for any header that is over 2 s ahead** | Chosen. It deletes the exception for empty blocks and the gap from 2 to 10 s. With an echo round such a header gets no lock, so it never commits. In 12 simulated attacks, with one or two faulty nodes and with an outage of 30 s, no entry was dated after its receipt by more than the clocks' skew |
+| **A deadline for each view's first anchor** | Chosen as well, for epochs without an echo round. A header that is ahead can then enter only through a base, so later anchors need no deadline |
+
+## What remains
+
+Without an echo round, `k` faulty reports select the base: 1 of 4 nodes, or 2 of 7 in format version 1. The base then commits one round before any header can name an anchor.
+If commits stop in that interval of at most 300 ms, the entry gets the time at which they resume. `known_issue_without_an_echo_round_an_outage_after_a_misdated_base_postdates_no_entry` shows it.
+
+| Attempt, on paper | Why it fails |
+|---|---|
+| Discard a base that is ahead | The block may have committed under wrong clocks, and no clock may decide a fork |
+| Refuse to start a view on it | Releases up to 0.7.0 did ([time.md](time.md)). One honest leader with a wrong clock and one node that is down then stop four nodes for good |
+| The leader waits for reports without it | It needs a fallback for that stop, and a slow link reaches the fallback. A second faulty leader does not wait |
+| Give the first anchor the time of the header that committed the base | It would close the gap. But after an outage that header is stale, so nodes of 0.8.0 refuse it, and its certificate would give receipts a `recorded_at` that no clock has confirmed |
+
+A format version that caps a block's time by the header of its commit, or that has an echo round at every size, would end it.
