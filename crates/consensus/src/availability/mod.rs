@@ -67,6 +67,9 @@ pub(crate) struct Availability {
     stale_batches: StaleBatches,
     sampler: BatchSampler,
     scanned_at: Timestamp,
+    /// V1: a node that is behind cannot tell what is uncommitted, so the timers of its offers pause.
+    /// If they restarted, a leader could keep them from expiring by withholding blocks.
+    behind_since: Option<Timestamp>,
     /// When the oldest useful batch with entries arrived, as of the last scan.
     pub oldest_batch_at: Option<Timestamp>,
 }
@@ -81,6 +84,7 @@ impl Availability {
             stale_batches: StaleBatches::new(config.committee.get_leader(view), now),
             sampler: BatchSampler::default(),
             scanned_at: now,
+            behind_since: None,
             oldest_batch_at: None,
             config,
         }
@@ -285,12 +289,18 @@ impl Availability {
         environment: &mut Environment,
     ) {
         let (now, interval) = (environment.now(), self.config.settings.heartbeat_interval);
+        if let Some(since) = std::mem::replace(&mut self.behind_since, is_behind.then_some(now)) {
+            self.stale_batches.postpone_offers(now - since);
+        }
         if !environment.timers.is_due(Timer::StaleScan, self.scanned_at + interval) {
             return;
         }
+        if is_behind {
+            self.oldest_batch_at = None;
+            return;
+        }
         self.scanned_at = now;
-        // A node that is behind cannot tell what is uncommitted.
-        let sources: Vec<_> = self.pool.iter_sources().filter(|_| !is_behind).collect();
+        let sources: Vec<_> = self.pool.iter_sources().collect();
         sources.iter().for_each(|source| self.retire_superseded_records(*source, now));
         let find_oldest =
             |source| self.discard_useless_batches(source, timeout, chain, environment);
@@ -306,12 +316,12 @@ impl Availability {
 
     /// V1: when this node first offered the batch that has waited longest.
     pub fn find_oldest_offer_time(&self) -> Option<Timestamp> {
-        self.stale_batches.find_oldest_offer_time()
+        self.stale_batches.find_oldest_offer_time().filter(|_| self.behind_since.is_none())
     }
 
     /// V1: since when the leader has owed the commit of an offered batch, which a quorum holds.
     pub fn find_oldest_confirmed_time(&self) -> Option<Timestamp> {
-        self.stale_batches.find_oldest_confirmed_time()
+        self.stale_batches.find_oldest_confirmed_time().filter(|_| self.behind_since.is_none())
     }
 
     /// V1: tells `peer` that this node holds the last batch of its offer. While its link is saturated, it

@@ -30,6 +30,8 @@ struct Offer {
     due_at: Timestamp,
     confirmations: Confirmations,
     sent_at: Timestamp,
+    /// For how long this node has been behind since the first offer.
+    lag_duration: Duration,
 }
 
 /// The offers of one view.
@@ -60,7 +62,7 @@ impl StaleBatches {
 
     /// Since when this node has awaited the commit of the batch that it offered first.
     pub fn find_oldest_offer_time(&self) -> Option<Timestamp> {
-        self.offers.values().map(|offer| offer.due_at).min()
+        self.offers.values().map(|offer| offer.due_at + offer.lag_duration).min()
     }
 
     /// Since when the leader has owed the commit of an offered batch, which a quorum holds. A node without
@@ -70,9 +72,13 @@ impl StaleBatches {
             let confirmed_at = offer.confirmations.confirmed_at?;
             let round_trip = (confirmed_at - offer.first_sent_at).min(MAX_ROUND_TRIP);
             let due_at = offer.first_sent_at + ROUND_TRIP_COUNT * round_trip;
-            Some(due_at.max(confirmed_at).max(offer.due_at))
+            Some(due_at.max(confirmed_at).max(offer.due_at) + offer.lag_duration)
         };
         self.offers.values().filter_map(find_time).min()
+    }
+
+    pub fn postpone_offers(&mut self, lag_duration: Duration) {
+        self.offers.values_mut().for_each(|offer| offer.lag_duration += lag_duration);
     }
 
     pub fn record_holder(
@@ -143,6 +149,7 @@ impl StaleBatches {
                 due_at,
                 confirmations: Confirmations::default(),
                 sent_at: now,
+                lag_duration: Duration::ZERO,
             };
             environment.outbox.broadcast(Message::OfferBatches(vec![offer.digest]));
             self.offers.entry(pooled.source).or_insert(offer).sent_at = now;

@@ -382,3 +382,18 @@ fn the_next_blocks_and_the_newest_outlast_a_flood_of_pending_blocks() {
     let are_kept = [2, 65, 66, 2999].map(|height| chain.has_block_of_height(Height(height)));
     assert_eq!(are_kept, [true, true, false, true]);
 }
+
+#[test]
+fn an_offer_outlasts_a_lag_unless_its_batch_has_committed() {
+    let submissions = sign_stream::<1>(0, 1);
+    for (committed, expected) in [(&[][..], Some(START_TIME + 4 * TIMEOUT)), (&submissions, None)] {
+        let ((mut availability, mut environment), chain) = (start_node(), build_chain(&[]));
+        availability.handle_batch(PEER, &build_batch(PEER, 0, &submissions), &mut environment);
+        scan_after(TIMEOUT, &mut availability, &chain, &mut environment);
+        environment.advance_time(TIMEOUT);
+        availability.scan_pool(TIMEOUT, true, &chain, &mut environment);
+        assert_eq!(availability.find_oldest_offer_time(), None);
+        scan_after(3 * TIMEOUT, &mut availability, &build_chain(committed), &mut environment);
+        assert_eq!(availability.find_oldest_offer_time(), expected);
+    }
+}

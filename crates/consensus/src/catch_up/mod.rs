@@ -45,8 +45,10 @@ pub(crate) struct CatchUp {
     peers_ahead: VecDeque<NodeId>,
     poll_at: Timestamp,
     poll_count: usize,
-    /// The size that the highest certificate commits, and when it last grew.
+    /// The size that the highest certificate commits.
     certified_size: u64,
+    /// The height that it commits, and when that last grew.
+    certified_height: Height,
     grown_at: Timestamp,
     bytes_per_entry: f64,
 }
@@ -65,7 +67,8 @@ impl CatchUp {
         chain.committed_height() < self.target_height
     }
 
-    /// If it is not, the quorum may be waiting for this node.
+    /// Whether blocks commit. If not, the quorum may be waiting for this node. Empty blocks count, as for
+    /// R3, because they too show that a quorum votes.
     pub fn is_ledger_growing(&self, settings: &Settings, now: Timestamp) -> bool {
         now < self.grown_at + 2 * settings.min_view_timeout
     }
@@ -145,7 +148,10 @@ impl CatchUp {
                     .transfer
                     .add_budget((size - self.certified_size) as f64 * self.bytes_per_entry);
             }
-            (self.certified_size, self.grown_at) = (size, now);
+            self.certified_size = size;
+        }
+        if chain.get_certified_height() > self.certified_height {
+            (self.certified_height, self.grown_at) = (chain.get_certified_height(), now);
         }
     }
 

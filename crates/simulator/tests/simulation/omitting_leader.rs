@@ -107,3 +107,37 @@ fn a_leader_that_copies_one_submission_at_a_time_is_replaced() -> Result<(), Vio
     assert_eq!(simulation.get_status(origin).committed_size, 420);
     Ok(())
 }
+
+/// The leader gets no batch of another node and no timeout, and commits a block without an entry every 20 ms.
+/// The quorum of timeouts needs each restarted node, whose rejoin record the leader omits.
+#[test]
+fn restarted_nodes_help_to_replace_a_leader_that_commits_only_empty_blocks() -> Result<(), Violation>
+{
+    for restart in [Simulation::restart_host, Simulation::restart_enclave] {
+        for (stopped_offsets, restarted_offsets) in [(&[6][..], &[5][..]), (&[], &[5, 6])] {
+            let Cluster { mut simulation, leader, origin, .. } = Cluster::start()?;
+            let get_host = |offset: &usize| (leader + offset) % NODE_COUNT;
+            stopped_offsets.iter().for_each(|offset| simulation.stop_host(get_host(offset)));
+            simulation.set_packet_filter(move |_, recipient, packet| {
+                recipient != leader
+                    || !matches!(
+                        packet.find_message(),
+                        None | Some(Message::Timeouts(_) | Message::OfferBatches(_))
+                    )
+            });
+            for step_index in 0..200 {
+                match step_index {
+                    5 => restarted_offsets
+                        .iter()
+                        .for_each(|it| restart(&mut simulation, get_host(it))),
+                    50 => simulation.submit_entries(0, origin, 1),
+                    _ => simulation.request_block(leader),
+                }
+                simulation.run_for(Duration::from_millis(20))?;
+            }
+            let committed_size = simulation.get_status(origin).committed_size;
+            assert_eq!(committed_size, 1, "restarted_offsets are {restarted_offsets:?}");
+        }
+    }
+    Ok(())
+}
