@@ -54,7 +54,8 @@ pub struct CloseState {
     /// The clock of each voter that the signer knows. Its own has index 0.
     known_clocks: Vec<Option<Offset>>,
     /// The signer's time, which outlasts the announcements that it rests on.
-    median: Option<Offset>,
+    /// B1: the high end of the range, in which the signer may have any time.
+    max_time: Option<Offset>,
     closed_until: Offset,
 }
 
@@ -94,7 +95,7 @@ impl CloseScope {
             _ => self.quorums.majority,
         };
         let standby_count = usize::from(self.has_mutation(CloseMutation::CountStandbyClock));
-        (state.median >= Some(until) || self.has_mutation(CloseMutation::SkipSignerTime))
+        (state.max_time >= Some(until) || self.has_mutation(CloseMutation::SkipSignerTime))
             && passed_count + standby_count >= required_count
     }
 }
@@ -110,7 +111,7 @@ impl Model for CloseScope {
             wrong_end: 1,
             has_signer_been_wrong: false,
             known_clocks,
-            median: None,
+            max_time: None,
             closed_until: Offset::Zero,
         }]
     }
@@ -141,7 +142,7 @@ impl Model for CloseScope {
                 let mut clocks = Vec::from_iter(state.known_clocks.iter().flatten().copied());
                 if clocks.len() > 2 * self.quorums.max_faulty {
                     clocks.sort_unstable();
-                    state.median = Some(clocks[(clocks.len() - 1) / 2]);
+                    state.max_time = Some(clocks[clocks.len() - 1 - self.quorums.max_faulty]);
                 }
             }
             CloseAction::Close(until) => {

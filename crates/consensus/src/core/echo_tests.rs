@@ -21,7 +21,7 @@ fn start_follower(branch: &Branch) -> Core {
     let first = &branch.blocks[0].full_block;
     core.validate_carried_block(first.clone(), &mut Outbox::new(Epoch(0))).unwrap();
     core.insert_proposal_echo(first.id, first.block.proposal_signature, START_TIME);
-    core.queue_vote(first, START_TIME, first.block.header.timestamp_ms);
+    core.queue_vote(first, START_TIME, first.block.header.timestamp_ms.into());
     core.set_durable_record_count(1);
     core
 }
@@ -97,7 +97,7 @@ fn a_proposal_is_echoed_without_its_batches_unless_it_is_stale() {
             origins: Vec::new(),
             logged: None,
         });
-        core.queue_pending_echoes(second.block.header.timestamp_ms + age_ms);
+        core.queue_pending_echoes((second.block.header.timestamp_ms + age_ms).into());
         let headers = branch.iter_full_blocks().map(|it| it.block.header).take(expected_count);
         let expected =
             Request::Echo { headers: headers.collect(), echo_count: expected_count as u32 };

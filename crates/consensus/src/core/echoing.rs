@@ -13,7 +13,7 @@ use super::locks::Validity;
 use super::voting::{MAX_HEADERS_PER_REQUEST, MAX_QUEUED_VOTES, MAX_VOTES_PER_REQUEST};
 use super::{Core, SigningPermission, get_key, get_parent_key};
 use crate::output::Outbox;
-use crate::time::is_near_clock;
+use crate::time::{ClockRange, is_near_clock};
 use crate::{Timestamp, Vote};
 
 #[derive(Clone, Debug)]
@@ -78,23 +78,23 @@ impl Core {
         &mut self,
         (id, block): (BlockId, &Arc<Block>),
         stale_height: Height,
-        clock_ms: u64,
+        clock: ClockRange,
     ) {
         let tip = self.view.echo_queue.tip;
         if self.is_echoing() && tip.is_none_or(|tip| get_key(tip) == get_parent_key(&block.header))
         {
             self.view.echo_queue.stale_height = stale_height;
             self.view.echo_queue.push_block(id, block.clone());
-            self.queue_pending_echoes(clock_ms);
+            self.queue_pending_echoes(clock);
         }
     }
 
     /// Queues the echoes of the proposals that extend the last echo or the base, and are not validated yet.
-    pub fn queue_pending_echoes(&mut self, clock_ms: u64) {
+    pub fn queue_pending_echoes(&mut self, clock: ClockRange) {
         while self.is_echoing()
             && let Some(parent) = self.view.echo_queue.tip.map(get_key).or(self.view.change.base)
             && let Some(child) = self.chain.find_pending_child(parent, self.view.number)
-            && is_near_clock(child.block.header.timestamp_ms, clock_ms)
+            && is_near_clock(child.block.header.timestamp_ms, clock)
         {
             self.view.echo_queue.push_block(child.id, child.block.clone());
         }

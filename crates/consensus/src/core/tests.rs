@@ -78,7 +78,7 @@ fn validate_block(
 fn a_vote_waits_until_its_block_is_durable_in_the_log() {
     let ((mut core, block), mut outbox) = (receive_first_block(Vec::new()), Outbox::new(Epoch(0)));
     validate_block(&mut core, &block, false, &mut outbox).unwrap();
-    assert!(core.queue_vote(&block, START_TIME, 0));
+    assert!(core.queue_vote(&block, START_TIME, 0.into()));
     core.request_signatures(PERMISSION, &mut outbox);
     assert!(matches!(
         [outbox.pop(), outbox.pop()],
@@ -99,7 +99,7 @@ fn a_vote_waits_until_its_block_is_durable_in_the_log() {
 fn a_vote_that_a_proposal_of_the_next_epoch_overtakes_is_not_that_epochs_last_vote() {
     let ((mut core, block), mut outbox) = (receive_first_block(Vec::new()), Outbox::new(Epoch(0)));
     validate_block(&mut core, &block, false, &mut outbox).unwrap();
-    core.queue_vote(&block, START_TIME, 0);
+    core.queue_vote(&block, START_TIME, 0.into());
     core.set_durable_record_count(1);
     core.request_signatures(PERMISSION, &mut outbox);
     for (channel, epoch, statement) in [
@@ -158,7 +158,7 @@ fn list_votes_at(branch: &Branch, get_clock_ms: impl Fn(&FullBlock) -> u64) -> V
         (Core::new(config, chain, Counter::default(), Default::default()), Outbox::new(Epoch(0)));
     for block in branch.iter_full_blocks() {
         core.validate_carried_block(block.clone(), &mut outbox).unwrap();
-        core.queue_vote(&block, START_TIME, get_clock_ms(&block));
+        core.queue_vote(&block, START_TIME, get_clock_ms(&block).into());
         core.insert_lock(build_lock(&core.config.committee, block.id), START_TIME).unwrap();
     }
     core.set_durable_record_count(branch.blocks.len() as u64);
@@ -193,7 +193,7 @@ fn a_stale_block_gets_no_vote() {
             (receive_first_block(Vec::new()), Outbox::new(Epoch(0)));
         validate_block(&mut core, &block, false, &mut outbox).unwrap();
         let time_ms = block.block.header.timestamp_ms;
-        core.queue_vote(&block, START_TIME, time_ms + clock_ms);
+        core.queue_vote(&block, START_TIME, (time_ms + clock_ms).into());
         core.set_durable_record_count(1);
         core.request_signatures(PERMISSION, &mut outbox);
         let statements = vec![(Statement::Vote(block.id), Signature::ZERO)];

@@ -163,8 +163,8 @@ impl Replica {
         // The block or an ancestor has the view certificate, so a quorum has entered its view.
         self.enter_view(full_block.id.view);
         if full_block.id.view == self.core.view() {
-            let clock_ms = self.environment.clock.get_undelayed_time_ms(now);
-            if !self.core.queue_vote(&full_block, now, clock_ms) {
+            let clock = self.environment.clock.get_undelayed_range(now);
+            if !self.core.queue_vote(&full_block, now, clock) {
                 self.rejoin.request_new_view(full_block.id.view);
             }
             if full_block.id.height > self.core.chain().get_certified_height() {

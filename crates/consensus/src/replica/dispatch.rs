@@ -30,7 +30,8 @@ impl Replica {
                 self.witness.handle_connection(peer, is_connected);
                 self.availability.served_batches.remove_peer(peer);
                 if is_connected {
-                    let announcement = self.environment.clock.build_announcement(now);
+                    let announcement =
+                        self.environment.clock.build_announcement(self.config.node_id, now);
                     self.environment.outbox.send(peer, Message::Clock(announcement));
                     if self.catch_up.is_live_traffic_paused() {
                         self.environment.outbox.send(peer, Message::PauseLiveTraffic(true));

@@ -10,8 +10,8 @@ use crate::{Message, Vote, VoteRouting};
 
 impl Replica {
     pub(super) fn request_echoes(&mut self) {
-        let clock_ms = self.environment.clock.get_undelayed_time_ms(self.environment.now());
-        self.core.queue_pending_echoes(clock_ms);
+        let clock = self.environment.clock.get_undelayed_range(self.environment.now());
+        self.core.queue_pending_echoes(clock);
         self.core.request_echoes(self.get_signing_permission(), &mut self.environment.outbox);
     }
 

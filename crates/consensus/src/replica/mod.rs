@@ -334,7 +334,7 @@ impl Replica {
         self.core.reset_enclave(counter);
         self.rejoin.restart_signing();
         self.enter_view(self.core.get_first_view());
-        self.core.restart_view(now, self.environment.clock.get_undelayed_time_ms(now));
+        self.core.restart_view(now, self.environment.clock.get_undelayed_range(now));
         self.pacemaker.handle_interruption(now);
         (self.proposer, self.repeater) = (None, Repeater::default());
     }

@@ -1,5 +1,5 @@
-//! B1: the time for headers. Nodes that hear the same clocks agree on it, and `f` wrong clocks do not
-//! disturb it. No timer reads it.
+//! B1: the time for headers, and the range of times that a node accepts. The ranges of nodes that hear
+//! each other overlap, and `f` wrong clocks disturb neither. No timer reads them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::NodeId;
 
+use super::clock_range::{ClockRange, OffsetRange, select_common_offset};
 use crate::Timestamp;
 use crate::epoch_config::EpochConfig;
 
@@ -30,7 +31,8 @@ pub struct ClockAnnouncement {
     pub monotonic_ms: i64,
     pub offset_ms: i64,
     /// The last announced time of each peer whose clock is ahead of the sender's. It shows that peer
-    /// that no delay explains the difference.
+    /// that no delay explains the difference. Two further items have the sender's own ID and the ends of its
+    /// range. Release 0.8.0 neither sends nor reads them.
     pub echoed_times_ms: Vec<(NodeId, i64)>,
 }
 
@@ -41,6 +43,8 @@ pub(crate) struct ClusterClock {
     peers: BTreeMap<NodeId, PeerClock>,
     /// From when this node last knew `2f + 1` clocks.
     adopted_offset_ms: Option<i64>,
+    /// From the same moment. It contains `adopted_offset_ms`.
+    range: Option<OffsetRange>,
     offsets_from_median: ClockOffsets,
     announce_at: Timestamp,
 }
@@ -53,12 +57,18 @@ struct PeerClock {
     announced_ms: i64,
     /// Against this node's monotonic time, newest first.
     offsets_ms: VecDeque<i64>,
+    /// The peer's range, relative to its own clock.
+    relative_range: Option<OffsetRange>,
     expires_at: Timestamp,
 }
 
 impl PeerClock {
     fn find_offset_ms(&self) -> Option<i64> {
         self.offsets_ms.iter().copied().max()
+    }
+
+    fn find_range(&self) -> Option<OffsetRange> {
+        Some(self.relative_range?.add_offset(self.find_offset_ms()?))
     }
 }
 
@@ -69,10 +79,17 @@ impl ClusterClock {
             .saturating_add_signed(self.adopted_offset_ms.unwrap_or(self.own_offset_ms))
     }
 
-    /// B3, B4: the time without what delayed announcements may have taken off a correct clock.
-    pub fn get_undelayed_time_ms(&self, now: Timestamp) -> u64 {
-        let time_ms = self.get_time_ms(now);
-        self.get_own_time_ms(now).clamp(time_ms, time_ms.saturating_add_signed(MAX_DELAY_MS))
+    /// B3, B4: the range without what delayed announcements may have taken off a correct clock.
+    pub fn get_undelayed_range(&self, now: Timestamp) -> ClockRange {
+        let own_ms = self.get_own_time_ms(now);
+        let remove_delay = |offset_ms| {
+            let time_ms = (now.as_millis() as u64).saturating_add_signed(offset_ms);
+            own_ms.clamp(time_ms, time_ms.saturating_add_signed(MAX_DELAY_MS))
+        };
+        self.range.map_or(own_ms.into(), |range| ClockRange {
+            min_ms: remove_delay(range.min_ms),
+            max_ms: remove_delay(range.max_ms),
+        })
     }
 
     fn get_own_time_ms(&self, now: Timestamp) -> u64 {
@@ -118,18 +135,19 @@ impl ClusterClock {
     ) -> ClockAnnouncement {
         self.announce_at = now + ANNOUNCEMENT_INTERVAL;
         self.adopt_median(config, now);
-        self.build_announcement(now)
+        self.build_announcement(config.node_id, now)
     }
 
-    pub fn build_announcement(&self, now: Timestamp) -> ClockAnnouncement {
+    pub fn build_announcement(&self, node_id: NodeId, now: Timestamp) -> ClockAnnouncement {
         let max_offset_ms = self.own_offset_ms.saturating_add_unsigned(MAX_CLOCK_OFFSET_MS);
         let ahead =
             self.peers.iter().filter(|(_, peer)| peer.find_offset_ms() > Some(max_offset_ms));
-        ClockAnnouncement {
-            monotonic_ms: now.as_millis() as i64,
-            offset_ms: self.own_offset_ms,
-            echoed_times_ms: ahead.map(|(id, peer)| (*id, peer.announced_ms)).collect(),
-        }
+        let monotonic_ms = now.as_millis() as i64;
+        let range = self.range.map(|range| range.add_offset(monotonic_ms));
+        let ends = range.into_iter().flat_map(|it| [(node_id, it.min_ms), (node_id, it.max_ms)]);
+        let echoes = ahead.map(|(id, peer)| (*id, peer.announced_ms));
+        let echoed_times_ms = echoes.chain(ends).collect();
+        ClockAnnouncement { monotonic_ms, offset_ms: self.own_offset_ms, echoed_times_ms }
     }
 
     /// The connection to `node_id` has begun or ended, so its next announcement replaces its samples.
@@ -165,6 +183,12 @@ impl ClusterClock {
             peer.offsets_ms.clear();
         }
         peer.announced_ms = wall_time_ms;
+        let mut ends_ms = (echoed_times_ms.iter().filter(|(node_id, _)| *node_id == sender))
+            .map(|(_, time_ms)| time_ms.saturating_sub(wall_time_ms));
+        peer.relative_range = ends_ms
+            .next()
+            .zip(ends_ms.next())
+            .map(|(min_ms, max_ms)| OffsetRange { min_ms, max_ms });
         peer.offsets_ms.push_front(wall_time_ms.saturating_sub(now.as_millis() as i64));
         peer.offsets_ms.truncate(SAMPLE_COUNT);
         peer.expires_at = now + ANNOUNCEMENT_LIFETIME;
@@ -184,19 +208,34 @@ impl ClusterClock {
             .filter(|(_, node_id)| config.committee.get_voter(*node_id).is_ok())
     }
 
-    /// The median of `2f + 1` or more clocks lies between two correct ones.
+    /// The range omits the `f` lowest and the `f` highest clocks, so it lies between two correct ones. It
+    /// contains the median of any `2f + 1` of them.
     fn adopt_median(&mut self, config: &EpochConfig, now: Timestamp) {
         self.peers.retain(|node_id, _| config.committee.find_node(*node_id).is_some());
         let mut voters = Vec::from_iter(self.iter_voter_offsets(config, now));
-        if voters.len() <= 2 * config.quorums().max_faulty {
+        let max_faulty = config.quorums().max_faulty;
+        if voters.len() <= 2 * max_faulty {
             self.offsets_from_median = ClockOffsets::default();
             return;
         }
         voters.sort_unstable();
         let (median_ms, ..) = voters[(voters.len() - 1) / 2];
+        let (min_ms, max_ms) = (voters[max_faulty].0, voters[voters.len() - 1 - max_faulty].0);
+        let find_range = |(_, node_id): &(i64, NodeId)| self.peers.get(node_id)?.find_range();
+        let common_ms = select_common_offset(
+            median_ms,
+            OffsetRange { min_ms, max_ms },
+            &Vec::from_iter(voters.iter().map(find_range)),
+            config.quorums().quorum,
+        );
         // The own clock has no error from a message's delay.
-        let is_own_correct = self.own_offset_ms.abs_diff(median_ms) <= MAX_CLOCK_OFFSET_MS;
-        self.adopted_offset_ms = Some(if is_own_correct { self.own_offset_ms } else { median_ms });
+        let own_ms = self.own_offset_ms;
+        let prefer_own = |offset_ms: i64| match own_ms.abs_diff(offset_ms) <= MAX_CLOCK_OFFSET_MS {
+            true => own_ms,
+            false => offset_ms,
+        };
+        self.adopted_offset_ms = Some(prefer_own(common_ms));
+        self.range = Some(OffsetRange { min_ms: prefer_own(min_ms), max_ms: prefer_own(max_ms) });
         let offsets = (voters.into_iter())
             .map(|(offset_ms, node_id)| (node_id, offset_ms.saturating_sub(median_ms)));
         self.offsets_from_median = Arc::new(offsets.collect());
@@ -250,7 +289,7 @@ mod tests {
             if is_echoed {
                 behind.handle_announcement(
                     NodeId(0),
-                    ahead.build_announcement(NOW),
+                    ahead.build_announcement(NodeId(0), NOW),
                     &behind_config,
                     NOW,
                 );
@@ -259,7 +298,7 @@ mod tests {
             let received_at = NOW + Duration::from_millis(delay_ms);
             ahead.handle_announcement(
                 NodeId(1),
-                behind.build_announcement(NOW),
+                behind.build_announcement(NodeId(1), NOW),
                 &ahead_config,
                 received_at,
             );
@@ -303,6 +342,29 @@ mod tests {
                 "{offsets_ms:?}"
             );
             assert!(!has_passed(160_000, NOW + ANNOUNCEMENT_LIFETIME), "{offsets_ms:?}");
+        }
+    }
+
+    /// Two peers announce any clocks and ranges, and the own clock and the others that it hears are correct.
+    #[test]
+    fn two_faulty_nodes_move_neither_the_time_nor_the_range() {
+        let values_ms = [i64::MIN, 40_000, 160_000, i64::MAX];
+        for correct_count in 2..=4 {
+            for (clock_ms, end_ms) in values_ms.into_iter().flat_map(|a| values_ms.map(|b| (a, b)))
+            {
+                let mut clock = build_clock(0, &vec![0; correct_count]);
+                for peer in [5, 6].map(NodeId) {
+                    let announcement = ClockAnnouncement {
+                        monotonic_ms: clock_ms,
+                        offset_ms: 0,
+                        echoed_times_ms: vec![(NodeId(0), 100_000), (peer, end_ms), (peer, end_ms)],
+                    };
+                    clock.handle_announcement(peer, announcement, &build_config(NodeId(0)), NOW);
+                }
+                assert!(clock.is_synchronized());
+                assert_eq!(clock.get_time_ms(NOW), 100_000);
+                assert_eq!(clock.get_undelayed_range(NOW), 100_000.into());
+            }
         }
     }
 

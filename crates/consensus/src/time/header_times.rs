@@ -3,7 +3,7 @@
 use nuvale_execution::{Commit, CommittedState};
 use nuvale_types::{Block, Justification, View};
 
-use super::MAX_CLOCK_OFFSET_MS;
+use super::{ClockRange, MAX_CLOCK_OFFSET_MS};
 use crate::BlockKey;
 use crate::core::{Chain, get_parent_key, get_ref_key};
 
@@ -22,8 +22,8 @@ pub(super) fn is_far_ahead(timestamp_ms: u64, clock_ms: u64) -> bool {
 }
 
 /// B4: whether a header with `timestamp_ms` is neither stale nor ahead, whatever its chain holds.
-pub(crate) fn is_near_clock(timestamp_ms: u64, clock_ms: u64) -> bool {
-    (clock_ms.saturating_sub(MAX_ERROR_MS)..=clock_ms.saturating_add(MAX_AHEAD_MS))
+pub(crate) fn is_near_clock(timestamp_ms: u64, clock: ClockRange) -> bool {
+    (clock.min_ms.saturating_sub(MAX_ERROR_MS)..=clock.max_ms.saturating_add(MAX_AHEAD_MS))
         .contains(&timestamp_ms)
 }
 
@@ -106,21 +106,23 @@ pub(crate) struct TimeVerdict {
     pub needs_certificate: bool,
 }
 
-/// B3, B4: judges the validated block `key`, which is not committed.
-pub(crate) fn judge_header_time(chain: &Chain, key: BlockKey, clock_ms: u64) -> TimeVerdict {
+/// B3, B4: judges the validated block `key`, which is not committed. Each limit uses the end of `clock` that
+/// allows more.
+pub(crate) fn judge_header_time(chain: &Chain, key: BlockKey, clock: ClockRange) -> TimeVerdict {
     let block = chain.iter_uncommitted(key).next().expect("a vote is queued before the commit");
     let (header, closed_until_ms) =
         (&block.full_block.block.header, block.execution.close_state.until_ms);
     let (time_ms, parent) = (header.timestamp_ms, get_parent_key(header));
-    let Bounds { anchor_ms, view_ms } = find_bounds(chain, parent, header.view, clock_ms);
-    let max_ms = clock_ms.saturating_add(MAX_AHEAD_MS).max(anchor_ms).max(closed_until_ms);
-    let is_stale = time_ms < clock_ms.saturating_sub(MAX_ERROR_MS);
+    let Bounds { anchor_ms, view_ms } = find_bounds(chain, parent, header.view, clock.min_ms);
+    let is_ahead = time_ms > clock.max_ms.saturating_add(MAX_AHEAD_MS).max(closed_until_ms)
+        && time_ms > find_bounds(chain, parent, header.view, clock.max_ms).anchor_ms;
+    let is_stale = time_ms < clock.min_ms.saturating_sub(MAX_ERROR_MS);
     let has_leaf =
         chain.find_extendable(parent).is_some_and(|it| it.checkpoint.size < header.checkpoint.size);
     TimeVerdict {
-        may_send_vote: !is_stale && (anchor_ms.max(view_ms)..=max_ms).contains(&time_ms),
+        may_send_vote: !is_stale && !is_ahead && time_ms >= anchor_ms.max(view_ms),
         // T3 passes a time that is ahead on to later leaves, so an empty block is no exception.
-        needs_certificate: time_ms > max_ms || is_stale && has_leaf,
+        needs_certificate: is_ahead || is_stale && has_leaf,
     }
 }
 

@@ -4,12 +4,14 @@
 
 mod anchor_watch;
 mod clock;
+mod clock_range;
 mod closing;
 mod header_times;
 
 pub(crate) use self::anchor_watch::AnchorWatch;
 pub(crate) use self::clock::ClusterClock;
 pub use self::clock::{ClockAnnouncement, ClockOffsets, MAX_CLOCK_OFFSET_MS};
+pub(crate) use self::clock_range::ClockRange;
 pub(crate) use self::closing::CloseCollector;
 pub(crate) use self::header_times::{
     AnchorTime, choose_header_time, is_near_clock, judge_header_time,

@@ -22,7 +22,7 @@ fn build_chain(branch: &Branch) -> (Chain, BlockKey) {
 
 fn judge_child(branch: &Branch, timestamp_ms: u64) -> TimeVerdict {
     let (chain, key) = build_chain(&branch.set_timestamp(timestamp_ms).add_entries(&["c"]));
-    judge_header_time(&chain, key, NOW_MS)
+    judge_header_time(&chain, key, NOW_MS.into())
 }
 
 /// Expects votes for the children from `min_ms` to `max_ms`, and a leader in `view` to choose `chosen_ms`.
