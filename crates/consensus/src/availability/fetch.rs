@@ -41,8 +41,8 @@ struct Attempt {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Fetcher {
-    /// The latest block that each leader has announced, and when.
-    proposals: BTreeMap<NodeId, (BlockId, Timestamp)>,
+    /// The latest block that the leader has announced.
+    proposal: Option<BlockId>,
     /// A block that peers have voted for, and one of them. The leader may have no link to this node.
     voted_block: Option<(BlockId, NodeId)>,
     attempts: BTreeMap<Missing, Attempt>,
@@ -51,8 +51,8 @@ pub(super) struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn record_proposal(&mut self, leader_id: NodeId, block: BlockId, now: Timestamp) {
-        self.proposals.insert(leader_id, (block, now));
+    pub fn record_proposal(&mut self, block: BlockId) {
+        self.proposal = Some(block);
     }
 
     /// An earlier one stays until it has arrived, or no request would ever be due.
@@ -161,21 +161,16 @@ impl Fetcher {
         now: Timestamp,
     ) -> Vec<(BlockKey, Option<NodeId>)> {
         let (view, lifetime) = (demand.view, config.settings.max_view_timeout);
-        // A faulty node can announce a view that never comes. A real leader's heartbeats renew the goal.
-        self.proposals.retain(|_, (block, announced_at)| {
-            block.view == view || block.view > view && now < *announced_at + lifetime
-        });
+        let leader_id = config.committee.get_leader(view);
         // A view that outlasts a refusal does not need the block.
         let is_needed = |block: BlockId| {
             let (_, missing) = chain.list_pending_chain(get_key(block));
             chain.find_refusal_time(missing).is_none_or(|refused_at| now < refused_at + lifetime)
         };
-        let proposals = (self.proposals.iter())
-            .filter(|(_, (block, _))| is_needed(*block))
-            .map(|(leader_id, (block, _))| (get_key(*block), *leader_id));
-        let certified = chain.highest_certificate().map(|highest| {
-            (get_ref_key(highest.committed_block()), config.committee.get_leader(view))
-        });
+        let proposal = self.proposal.filter(|block| block.view == view && is_needed(*block));
+        let proposal = proposal.map(|block| (get_key(block), leader_id));
+        let certified = (chain.highest_certificate())
+            .map(|highest| (get_ref_key(highest.committed_block()), leader_id));
         self.voted_block.take_if(|(block, _)| {
             let key = get_key(*block);
             block.view != view
@@ -184,7 +179,7 @@ impl Fetcher {
                 || chain.find_refusal_time(chain.list_pending_chain(key).1).is_some()
         });
         let voted = self.voted_block.map(|(block, voter_id)| (get_key(block), voter_id));
-        let goals = (proposals.chain(demand.leader_change_goals.iter().copied()))
+        let goals = (proposal.into_iter().chain(demand.leader_change_goals.iter().copied()))
             .chain(voted)
             .chain(certified);
         // R3: a node with an old data directory needs the chain of its last vote to report.

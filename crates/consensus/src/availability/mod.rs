@@ -5,6 +5,7 @@ mod confirmation;
 mod duplicates;
 mod fetch;
 mod inbound_link;
+mod measurement_budget;
 mod pool;
 mod sampling;
 mod serve;
@@ -23,6 +24,7 @@ use self::batch_requests::BatchRequests;
 use self::fetch::Fetcher;
 pub(crate) use self::fetch::MAX_BLOCKS_PER_REPLY;
 use self::inbound_link::InboundLink;
+use self::measurement_budget::MeasurementBudget;
 pub(crate) use self::pool::{Pool, PooledBatch, Source};
 use self::sampling::BatchSampler;
 pub(crate) use self::sampling::SampleTimes;
@@ -66,6 +68,7 @@ pub(crate) struct Availability {
     pub served_batches: ServedBatches,
     stale_batches: StaleBatches,
     sampler: BatchSampler,
+    measurement_budget: MeasurementBudget,
     scanned_at: Timestamp,
     /// V1: a node that is behind cannot tell what is uncommitted, so the timers of its offers pause.
     /// If they restarted, a leader could keep them from expiring by withholding blocks.
@@ -83,6 +86,7 @@ impl Availability {
             served_batches: ServedBatches::default(),
             stale_batches: StaleBatches::new(config.committee.get_leader(view), now),
             sampler: BatchSampler::default(),
+            measurement_budget: MeasurementBudget::default(),
             scanned_at: now,
             behind_since: None,
             oldest_batch_at: None,
@@ -98,10 +102,9 @@ impl Availability {
         &mut self.batch_requests.link
     }
 
-    /// Call it at each step, before blocks are validated. A faulty node can propose in any later view.
-    pub fn measure_link(&mut self, view: View, chain: &Chain, environment: &mut Environment) {
-        let blocks = chain.iter_pending().filter(|pending| pending.id.view <= view);
-        let digests = blocks.flat_map(|pending| &pending.block.batch_digests);
+    /// Call it at each step, before blocks are validated.
+    pub fn measure_link(&mut self, chain: &Chain, environment: &mut Environment) {
+        let digests = chain.iter_pending().flat_map(|pending| &pending.block.batch_digests);
         self.batch_requests.link.record_needed_batches(digests, &mut self.pool);
         self.batch_requests.link.measure_capacity(environment);
     }
@@ -176,6 +179,7 @@ impl Availability {
             if self.pool.find_uncommitted(digest).is_none()
                 && let Some(batch) = self.pool.find_batch(digest)
                 && (is_proposing || !batch.submissions().is_empty())
+                && self.measurement_budget.try_charge(peer, batch, environment.now())
                 && chain.state().measure_batch(batch).is_useful()
             {
                 self.pool_batch(peer, batch.clone(), environment);
@@ -370,9 +374,9 @@ impl Availability {
         self.fetcher.record_voted_block(block, voter_id);
     }
 
-    /// Notes the latest block that the leader of its view has announced.
-    pub fn record_proposal(&mut self, block: BlockId, now: Timestamp) {
-        self.fetcher.record_proposal(self.config.committee.get_leader(block.view), block, now);
+    /// Notes the latest block that the leader of the current view has announced.
+    pub fn record_proposal(&mut self, block: BlockId) {
+        self.fetcher.record_proposal(block);
     }
 
     /// Where followers fetch the batches of this node's proposal first. The leader of a large cluster

@@ -287,7 +287,7 @@ fn measure_first_fetch_ms(is_certified: bool) -> usize {
         let commit = builder.commit_batches(vec![batch.clone()]);
         let (id, block) =
             (commit.blocks[0].full_block.id, commit.blocks[0].full_block.block.clone());
-        availability.record_proposal(id, START_TIME);
+        availability.record_proposal(id);
         chain.insert_pending(PendingBlock {
             id,
             block,
@@ -396,4 +396,22 @@ fn an_offer_outlasts_a_lag_unless_its_batch_has_committed() {
         scan_after(3 * TIMEOUT, &mut availability, &build_chain(committed), &mut environment);
         assert_eq!(availability.find_oldest_offer_time(), expected);
     }
+}
+
+#[test]
+fn offers_of_a_useless_batch_exhaust_only_their_senders_budget() {
+    let ((mut availability, mut environment), chain) = (start_node(), build_chain(&[]));
+    let [submission] = sign_stream::<1>(0, 1);
+    let useless = build_batch(PEER, 0, &vec![submission; 1000]);
+    let useful = [1, 2].map(|stream_id| build_batch(PEER, 0, &sign_stream::<1>(stream_id, 1)));
+    availability.pool.retire_batches(&[&useful[..], std::slice::from_ref(&useless)].concat());
+    let mut is_reopened = |peer, digests: &[Digest], delay_ms| {
+        environment.advance_time(Duration::from_millis(delay_ms));
+        availability.reopen_batches(peer, digests, false, &chain, &mut environment);
+        availability.pool().find_uncommitted(digests.last().unwrap()).is_some()
+    };
+    let flood = [vec![useless.digest(); 255], vec![useful[0].digest()]].concat();
+    assert!(!is_reopened(PEER, &flood, 0));
+    assert!(is_reopened(NodeId(3), &[useful[1].digest()], 0));
+    assert!(is_reopened(PEER, &[useful[0].digest()], 20));
 }

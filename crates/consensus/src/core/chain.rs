@@ -1,6 +1,6 @@
 //! The tree of blocks around the committed tip.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -47,6 +47,8 @@ pub(crate) struct Chain {
     highest_certificate: Option<VerifiedCertificate>,
     /// The block that was refused last, and when its first copy arrived.
     refused: Option<(BlockKey, Timestamp)>,
+    /// The blocks that have failed S2 through their leader's fault, from the committed tip's view on.
+    invalid: BTreeMap<View, BTreeSet<BlockKey>>,
 }
 
 impl Chain {
@@ -75,6 +77,7 @@ impl Chain {
             recent,
             committed_ids,
             refused: None,
+            invalid: BTreeMap::new(),
         }
     }
 
@@ -286,6 +289,17 @@ impl Chain {
         self.refused.filter(|(refused, _)| *refused == key).map(|(_, time)| time)
     }
 
+    pub fn record_invalid_block(&mut self, id: BlockId) {
+        self.invalid.entry(id.view).or_default().insert(get_key(id));
+    }
+
+    /// S2: whether `id` is invalid, or is of a view with an invalid block and no leader change needs it.
+    pub fn is_discredited(&self, id: BlockId) -> bool {
+        self.invalid.get(&id.view).is_some_and(|invalid| {
+            invalid.contains(&get_key(id)) || self.find_requirement(get_key(id)).is_none()
+        })
+    }
+
     /// Keeps a pending block that was valid when it was logged, as one that can no longer commit.
     pub fn discard_pending(&mut self, key: BlockKey) {
         self.recent.extend(self.pending.remove_block(key).map(|pending| (key, pending.block)));
@@ -372,6 +386,7 @@ impl Chain {
             self.validated.clear();
             self.recent.clear();
             self.committed_ids.clear();
+            self.invalid.clear();
             self.highest_certificate = None;
             return commit;
         }
@@ -390,9 +405,21 @@ impl Chain {
         let lowest_height = Height(tip.0.0.saturating_sub(self.windows.recent_height_count));
         self.discard_replayed_forks();
         self.pending.remove_up_to(tip.0);
+        if let Some(block) = commit.blocks.last() {
+            self.discard_earlier_views(block.full_block.id.view);
+        }
         remove_below(&mut self.recent, &(lowest_height, Digest::ZERO));
         remove_below(&mut self.committed_ids, &lowest_height);
         commit
+    }
+
+    /// No block of a view below that of the committed tip can extend it, and each pending one costs time at every step.
+    fn discard_earlier_views(&mut self, view: View) {
+        remove_below(&mut self.invalid, &view);
+        let earlier = self.iter_pending().filter(|it| it.id.view < view && it.logged.is_none());
+        for key in Vec::from_iter(earlier.map(|pending| get_key(pending.id))) {
+            self.pending.remove_block(key);
+        }
     }
 
     /// V2: a report may need a replayed block that has lost to a fork before its validation.

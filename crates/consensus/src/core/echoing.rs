@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use nuvale_enclave::Request;
+use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
     Block, BlockId, Height, Lock, NodeId, NodeSignature, Signature, Statement, VerifiedCertificate,
     VerifyError,
@@ -90,10 +91,12 @@ impl Core {
     }
 
     /// Queues the echoes of the proposals that extend the last echo or the base, and are not validated yet.
+    /// A block that needs this node's vote is within `PIPELINE_WINDOW` of one that this node has voted for.
     pub fn queue_pending_echoes(&mut self, clock: ClockRange) {
         while self.is_echoing()
             && let Some(parent) = self.view.echo_queue.tip.map(get_key).or(self.view.change.base)
             && let Some(child) = self.chain.find_pending_child(parent, self.view.number)
+            && child.id.height.0 <= self.chain.get_top_height().0 + PIPELINE_WINDOW
             && is_near_clock(child.block.header.timestamp_ms, clock)
         {
             self.view.echo_queue.push_block(child.id, child.block.clone());

@@ -16,6 +16,8 @@ mod select_base;
 #[cfg(test)]
 mod tests;
 mod validation;
+#[cfg(test)]
+mod validation_tests;
 mod vote_proofs;
 mod votes;
 mod voting;

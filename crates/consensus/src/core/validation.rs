@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use nuvale_execution::{ExecutedBlock, FullBlock, LogRecord};
+use nuvale_execution::{ExecutedBlock, FullBlock, LogRecord, check_justification_kind};
 use nuvale_types::{
     Batch, Block, BlockId, Certificate, Digest, Height, Justification, VerifiedCertificate,
     VerifyError,
 };
 
-use super::{BlockKey, Core, PendingBlock, Requirement, get_key, get_ref_key};
+use super::{
+    BlockKey, Chain, Core, PendingBlock, Requirement, get_key, get_parent_key, get_ref_key,
+};
 use crate::output::Outbox;
 
 /// A block that has passed S2 and is in the log.
@@ -98,31 +100,54 @@ impl Core {
     }
 
     /// S2. The signatures of the leader and in the batches are verified. `is_exempt` allows a useless batch.
-    fn accept_block(
+    ///
+    /// The execution is last, because a short block can name megabytes of batches. A leader can make it fail
+    /// once per view.
+    pub(super) fn accept_block(
         &mut self,
         full_block: Arc<FullBlock>,
         is_replayed: bool,
         is_exempt: bool,
         outbox: &mut Outbox,
     ) -> Result<ValidatedBlock, VerifyError> {
-        let own = self.proposed_execution.take_if(|(id, _)| *id == full_block.id);
-        let executed =
-            self.chain.validate_block(full_block.clone(), own.map(|(_, execution)| execution))?;
-        let key = get_key(full_block.id);
+        let (id, key) = (full_block.id, get_key(full_block.id));
         // A quorum has logged a certified chain. The certified height alone would also exempt a losing fork.
-        if let Some(index) = executed.execution.useless_batch_index
-            && !is_exempt
-            && self.chain.find_requirement(key) != Some(Requirement::Certified)
-            && !self.chain.is_linked_to_certificate(key)
-        {
-            return Err(VerifyError::UselessBatch(full_block.batches[index].digest()));
+        let is_exempt = |chain: &Chain| {
+            is_exempt
+                || chain.find_requirement(key) == Some(Requirement::Certified)
+                || chain.is_linked_to_certificate(key)
+        };
+        if self.chain.is_discredited(id) && !is_exempt(&self.chain) {
+            return Err(VerifyError::InvalidBlock("its leader has proposed an invalid block"));
         }
         let certificate = self.verify_justification(&full_block.block)?;
+        let own = self.proposed_execution.take_if(|(own_id, _)| *own_id == id);
+        let executed = (self.chain)
+            .validate_block(full_block.clone(), own.map(|(_, execution)| execution))
+            .and_then(|executed| match executed.execution.useless_batch_index {
+                Some(index) if !is_exempt(&self.chain) => {
+                    Err(VerifyError::UselessBatch(full_block.batches[index].digest()))
+                }
+                _ => Ok(executed),
+            })
+            .inspect_err(|error| {
+                if self.is_leader_at_fault(&full_block, error) {
+                    self.chain.record_invalid_block(id);
+                }
+            })?;
         match is_replayed {
             true => self.chain.insert_validated(executed),
             false => self.append_block(executed, outbox),
         }
         Ok(ValidatedBlock { full_block, is_replayed, certificate })
+    }
+
+    /// Whether the signed header alone causes `error`. Any node that serves a block can change its justification.
+    fn is_leader_at_fault(&self, full_block: &FullBlock, error: &VerifyError) -> bool {
+        let parent = self.chain.find_valid_block(get_parent_key(&full_block.block.header));
+        !matches!(error, VerifyError::UnknownAncestor(_))
+            && full_block.validate_content(&self.config.committee).is_ok()
+            && check_justification_kind(&full_block.block, parent.map(|it| &it.header)).is_ok()
     }
 
     pub fn restore_committed_block(&mut self, block: Arc<Block>) {
@@ -143,8 +168,9 @@ impl Core {
     ) -> Result<Option<VerifiedCertificate>, VerifyError> {
         match &block.justification {
             Some(Justification::Votes(votes)) => {
-                let prepared = self.chain.find_valid_block(get_ref_key(block.header.prepared));
-                let header = prepared.expect("validate_block found the ancestor").header;
+                let prepared = get_ref_key(block.header.prepared);
+                let ancestor = self.chain.find_valid_block(prepared);
+                let header = ancestor.ok_or(VerifyError::UnknownAncestor(prepared.0))?.header;
                 self.verify_certificate(Certificate { header, votes: votes.clone() }).map(Some)
             }
             Some(view_certificate) => {

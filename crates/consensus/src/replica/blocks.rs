@@ -19,22 +19,27 @@ impl Replica {
         origins: Vec<NodeId>,
     ) -> Result<(), VerifyError> {
         VerifyError::check_limit("the origin count", origins.len(), block.batch_digests.len())?;
-        let Some(id) = self.verify_new_block(&block)? else { return Ok(()) };
-        if sender != self.config.committee.get_leader(id.view) || id.view < self.core.view() {
+        let view = block.header.view;
+        if sender != self.config.committee.get_leader(view) || view < self.core.view() {
             return Ok(());
         }
+        let Some(id) = self.verify_new_block(&block)? else { return Ok(()) };
+        // S1: any node can sign for a later view of its own, so only a quorum's signatures admit that.
+        if view > self.core.view() {
+            let Some(justification) = &block.justification else { return Ok(()) };
+            justification.verify(&block.header, &self.config.committee)?;
+            self.enter_view(view);
+        }
         let now = self.environment.now();
-        if id.view == self.core.view() {
-            self.pacemaker.record_leader_message(self.core.chain(), now);
-            if let Some(sent_at) = self.availability.record_proposed_batches(&block, now)
-                && self.core.chain().has_certificate_in(id.view)
-            {
-                self.pacemaker.record_proposal(sent_at, now, now);
-            }
+        self.pacemaker.record_leader_message(self.core.chain(), now);
+        if let Some(sent_at) = self.availability.record_proposed_batches(&block, now)
+            && self.core.chain().has_certificate_in(view)
+        {
+            self.pacemaker.record_proposal(sent_at, now, now);
         }
         // A second block at one height is evidence already. It is fetched again if it ever matters.
         if !self.core.chain().has_block_at(id.view, id.height) {
-            self.availability.record_proposal(id, now);
+            self.availability.record_proposal(id);
             self.insert_block(sender, id, block, origins);
             // The echo then does not wait for the verification of the block's long certificate.
             if self.config.settings.vote_routing == VoteRouting::Leader {
@@ -50,21 +55,17 @@ impl Replica {
         proposal: BlockId,
         needs_votes: bool,
     ) {
-        if sender != self.config.committee.get_leader(proposal.view)
-            || proposal.view < self.core.view()
-        {
+        if sender != self.core.get_leader_id() || proposal.view != self.core.view() {
             return;
         }
-        if proposal.view == self.core.view() {
-            self.pacemaker.record_leader_message(self.core.chain(), self.environment.now());
-        }
-        self.availability.record_proposal(proposal, self.environment.now());
+        self.pacemaker.record_leader_message(self.core.chain(), self.environment.now());
+        self.availability.record_proposal(proposal);
         if needs_votes {
             self.repeater.repeat_signatures(proposal, &self.config, &mut self.environment);
         }
     }
 
-    /// Accepts only a requested block and its ancestors.
+    /// Accepts only a requested block and its ancestors, of views that this node has entered.
     pub(super) fn handle_fetched_blocks(
         &mut self,
         sender: NodeId,
@@ -74,7 +75,8 @@ impl Replica {
         let mut expected = None;
         for block in blocks {
             let key = get_key(block.header.compute_id());
-            if expected != Some(key) && !self.availability.is_block_requested(key) {
+            let is_requested = expected == Some(key) || self.availability.is_block_requested(key);
+            if !is_requested || block.header.view > self.core.view() {
                 break;
             }
             let Some(id) = self.verify_new_block(&block)? else { break };

@@ -121,8 +121,12 @@ impl Replica {
             Message::Votes(votes) => self.handle_votes(sender, &votes)?,
             Message::Certificate(certificate) => self.handle_certificate(certificate)?,
             Message::Heartbeat { proposal, needs_votes, certificate } => {
-                self.handle_heartbeat(sender, proposal, needs_votes);
+                // The certificate may be what makes this node enter the proposal's view.
+                let epoch = self.config.epoch();
                 certificate.map_or(Ok(()), |certificate| self.handle_certificate(certificate))?;
+                if epoch == self.config.epoch() {
+                    self.handle_heartbeat(sender, proposal, needs_votes);
+                }
             }
             Message::VoteLatency { latency_us } => {
                 self.roles.record_reported_latency(sender, latency_us)

@@ -123,7 +123,7 @@ impl Replica {
         self.set_time(now);
         let tick_at = self.environment.now() + self.config.settings.heartbeat_interval;
         self.environment.timers.reset(tick_at);
-        self.availability.measure_link(self.core.view(), self.core.chain(), &mut self.environment);
+        self.availability.measure_link(self.core.chain(), &mut self.environment);
         self.commit_fetched_blocks();
         self.validate_blocks();
         self.advance_recovery_plans();
