@@ -10,7 +10,7 @@
 
 A second rule had a similar flaw, from reading. A node dropped its offers whenever it was behind, so a leader that withheld blocks from the followers in turn could keep restarting their timers for an omitted batch. Those timers now pause.
 
-**What failed or was rejected:** Counting entries in both rules would let a node resume from an old counter on any ledger that commits no entry for a second, although the others do not need it. Letting the timers of the offers run during a lag deposed an honest leader in a simulation with links of 30 ms.
+**What failed or was rejected:** Counting entries in both rules would let a node resume from an old counter on any ledger that commits no entry for a second, although the others do not need it. Timers that run during a lag would blame the leader for the delay of the node itself.
 
 **Cost:** None measured.
 

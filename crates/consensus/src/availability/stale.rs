@@ -18,6 +18,8 @@ use crate::epoch_config::EpochConfig;
 use crate::message::MAX_LISTED_DIGESTS;
 use crate::{Message, Timestamp, VoteRouting};
 
+/// From an offer to its commit under an honest leader: those until the proposal, and one for echoes and votes.
+const COMMIT_ROUND_TRIP_COUNT: u32 = ROUND_TRIP_COUNT + 1;
 /// Limits what a slow confirmation adds to the leader's time.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(100);
 
@@ -71,7 +73,7 @@ impl StaleBatches {
         let find_time = |offer: &Offer| {
             let confirmed_at = offer.confirmations.confirmed_at?;
             let round_trip = (confirmed_at - offer.first_sent_at).min(MAX_ROUND_TRIP);
-            let due_at = offer.first_sent_at + ROUND_TRIP_COUNT * round_trip;
+            let due_at = offer.first_sent_at + COMMIT_ROUND_TRIP_COUNT * round_trip;
             Some(due_at.max(confirmed_at).max(offer.due_at) + offer.lag_duration)
         };
         self.offers.values().filter_map(find_time).min()

@@ -92,8 +92,8 @@ fn the_leader_owes_an_offered_batch_only_once_a_quorum_holds_it() {
 }
 
 #[test]
-fn the_leader_gets_three_round_trips_of_at_most_100_ms_for_an_offered_batch() {
-    for (round_trip_ms, expected_ms) in [(1, 3), (60, 180), (200, 300), (400, 400)] {
+fn the_leader_gets_four_round_trips_of_at_most_100_ms_for_an_offered_batch() {
+    for (round_trip_ms, expected_ms) in [(1, 4), (60, 240), (200, 400), (500, 500)] {
         let (mut availability, mut environment) = start_node();
         let batch = build_batch(PEER, 0, &sign_stream::<1>(0, 1));
         availability.handle_batch(PEER, &batch, &mut environment);

@@ -260,9 +260,10 @@ fn count_view_changes_with_selective_origins(
     recipient_count: usize,
     has_honest_writer: bool,
     network_delay: Duration,
+    seed: u64,
 ) -> Result<u64, Violation> {
     let mut simulation =
-        Simulation::new(Scenario { network_delay, ..Scenario::new(NODE_COUNT as u16, 0) });
+        Simulation::new(Scenario { network_delay, ..Scenario::new(NODE_COUNT as u16, seed) });
     simulation.wait_for_convergence()?;
     simulation.run_for(REACTION_TIME)?;
     let leader = usize::from(simulation.get_status(0).leader_id.0);
@@ -293,9 +294,22 @@ fn origins_that_select_their_recipients_depose_no_honest_leader() {
     let cases = (1..=4).flat_map(|count| [(count, false), (count, true)]);
     let cases = Vec::from_iter(cases.flat_map(|case| delays.map(|delay| (case, delay))));
     let run_case = |case @ ((recipient_count, has_honest_writer), delay)| {
-        (case, count_view_changes_with_selective_origins(recipient_count, has_honest_writer, delay))
+        (
+            case,
+            count_view_changes_with_selective_origins(recipient_count, has_honest_writer, delay, 0),
+        )
     };
     let failures: Vec<_> =
         cases.into_par_iter().map(run_case).filter(|(_, result)| *result != Ok(0)).collect();
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+/// The leader must fetch each batch and ask who holds it, and the quorum that confirms an offer need not.
+#[test]
+fn an_offer_allows_for_the_round_trip_of_the_votes_on_slow_links() {
+    let delay = Duration::from_millis(30);
+    let run_seed = |seed| (seed, count_view_changes_with_selective_origins(3, false, delay, seed));
+    let results = (1..9).into_par_iter().map(run_seed);
+    let failures: Vec<_> = results.filter(|(_, result)| *result != Ok(0)).collect();
     assert!(failures.is_empty(), "{failures:?}");
 }
