@@ -22,6 +22,7 @@
 //! [`format_activation`] has the model of the nodes that must support a format version (C11).
 //! [`epoch_spans`] has the model of the epochs that a verifier skips (C12).
 //! [`log_split`] has the model of a split at a signed loss (J7).
+//! [`key_conflicts`] has the model of conflicts by idempotency key, a design that no format version has yet.
 
 pub mod close_signatures;
 pub mod counter_slots;
@@ -29,6 +30,7 @@ pub mod cutoff_proofs;
 pub mod epoch_spans;
 pub mod format_activation;
 pub mod history_close_state;
+pub mod key_conflicts;
 mod leader_change;
 pub mod log_split;
 mod model;

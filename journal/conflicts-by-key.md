@@ -1,0 +1,244 @@
+# Conflicts by key
+
+This is the design of keyed appends for format version 3. **No format version has it yet.** A model that did not write the first draft attacked it on paper, against the code, and
+[model-checked](../crates/model/src/key_conflicts.rs) the result. Nothing was timed: each figure is counted, estimated or taken from an earlier measurement, and says which.
+
+## Problem
+
+All of a member's keys are on one stream, [whose head is the lock](idempotency-keys.md). Each commit invalidates the lookups of the member's other writers. On separate machines without a fault, two writers per member failed
+7.5% of 3,000 payments a second, and ten writers failed 1.2% of 300. With one writer at 150,000 a second, the busiest member fell behind for good after 25 s, and a key's check costs more as the index grows.
+
+The target is no failed append with 1, 2 or 10 writers per member, and a p99 within 1.5 times that of entries without keys, which is 74 ms at the peak.
+
+The design is optimistic concurrency control. A submission states up to which size its keys were absent, and the voters check the positions after that.
+
+## Rules
+
+### I1. The read version
+
+A keyed submission's signature covers its *read version*: an epoch's genesis digest and a *read size*.
+
+- A lookup names the digest, which the writer fixes before it asks. A node answers only if that is its current epoch. It states the size that its index covered before the search, and each key's last use below it within the retention period.
+  It refuses if it lacks any part of that range.
+- The read size is the lowest size among `f + 1` voters of that epoch that each find all the keys absent. With more such answers, it is the `f + 1`-th highest.
+- The writer accepts no size below the epoch's start, nor more than 2^18 below its newest verified checkpoint of that epoch. After a refusal for a key, it accepts none below a size that a quorum has confirmed since.
+
+### I2. Validity
+
+The configuration names the first of 1,024 *keyed streams*, and no later change moves it. These checks need only the committee, so they stand beside the member's signature. A batch that fails one is invalid.
+
+1. A submission has a read version exactly if it is on a keyed stream. Every entry there has a key, and no other entry has one.
+2. The digest is that of the batch's epoch.
+3. The read size is at least the epoch's starting size.
+4. A submission's keys are distinct, and a batch has at most 16,384 keys.
+
+Keyed streams do not count toward `max_streams_per_member`. Below the activation, a key counts on stream 4294967295 only, as before.
+
+### I3. The window
+
+The *window* is a function of the epoch's chain, and is empty at its start. It has two *generations* of key digests with their last positions, and for each member the position of its last key.
+After a block that brings the current generation to 2^20 keys, that generation replaces the previous one. The *window's start* is where the previous generation began, and 0 until one has been dropped.
+
+A submission that continues its stream, in an epoch that is not sealed, is skipped if:
+
+- it has *expired*: its read size is below the window's start after the parent block, and its member has a key at or after the read size; or
+- it *conflicts*: one of its keys has a position at or after the read size.
+
+Both include the keys of uncommitted ancestors and of earlier submissions in the block.
+
+### I4. The skip list
+
+A block has a bitmap of exactly the submissions that I3 skips, under `batch_list_digest`. An empty one leaves that digest as it is today, so headers, the enclave and recovery blocks do not change. Execution follows the bitmap and needs no window.
+
+- **A node compares the bitmap with I3 before it logs the block**, where it checks for useless batches, and with the same exemptions for certified blocks.
+- **A recovery plan does the same for every uncertified block.** Reports carry the window, and more than `t` must agree on it, as on the stream heads.
+- A snapshot's ID covers the window. The ID of a part of the history omits it, like the close state. A node without a window validates no uncertified block and gives no complete report, until it has reread the keys from its log or has joined.
+
+### I5. The writer
+
+- It takes a random one of the last 16 keyed streams. After a sequence conflict with another writer it doubles that range, up to 1,024, and draws again. Lookups overlap submissions, and nobody yields.
+- It looks keys up just before it signs, and keeps at most 2^16 keys signed and unresolved. It has each key in at most one submission of its chain.
+- After a refusal for a key, it looks up the keys of that submission and its successors again. It shuffles the absent ones, and signs them as up to 16 submissions, ahead of any newer key.
+- It changes its origin if that lookup confirms neither a conflict nor a read size at least 2^20 behind.
+- It reports a repeat or `key_conflict` from a verified entry at the position that `f + 1` nodes name as the key's last use. For `key_conflict`, their size must be one that a quorum has confirmed during the call.
+  If the call has signed the key, the position must also be at or after each read size that it has signed. Once it has signed, every other failure is an unknown outcome.
+
+### I6. The origin and the leader
+
+- The origin refuses a submission that a committed block lists, or that I3 skips on the committed state when its batch is discarded. It refuses the successors with it.
+- It charges the member for that submission alone. When it discards a batch, it also refuses that member's other submissions in it. It batches those of other members again without a charge.
+- For the leader, a successor of a submission that I3 has skipped has no gap. It remembers the resulting heads of such submissions, in a bounded set per view. That set affects no validity.
+- Skips count toward a useless batch, as today.
+
+## Why a key commits at most once
+
+Let a submission with the key `k` and the read size `r` be appended at `p`, and let `k` also be at `q < p`. By I4 an honest node has checked the block, because every certificate has an honest voter, and no honest node logs an unchecked block without a certificate.
+
+- **`q < r`.** By I2.2 the writer asked the voters of the block's epoch, so one of its `f + 1` is honest. The digest covers the epoch's starting checkpoint, and the epoch has one committed chain, so that node's prefix is a prefix of this ledger.
+  Its size is at least `r`, and it found `k` absent. So the use at `q` had passed the retention period.
+- **`q >= r`.** By I2.3 `q` is in this epoch, and by I2.4 in another submission. If `q` is in the window, the submission conflicts. Otherwise `r <= q` is below the window's start and the member has a key at `q`, so it has expired.
+
+A member that states a false read version duplicates only its own keys, because a key's digest covers the member's ID. It can do that today.
+
+**Progress.** Every skip implies that the same member has committed a key at or after the read size. So no other member can stop a member through I3, whatever it sends. That is not a bound for each writer: see the limits.
+
+## The model
+
+It has two members with two keys each, two uncommitted blocks, one lying answer of any size, and one withheld submission. The rules hold in 101,868 states with six leaves and an end of the retention period,
+and in 64,257 with five leaves and two epoch changes or unproved tails. In those states a submission commits, conflicts and expires, a key is reused, and an epoch's number repeats. The five tests take about 2 s.
+
+| Rule | Mutations, each of which commits a key twice |
+|---|---|
+| I1 | The highest size. Answers that get a later epoch's digest. A search of the current epoch only |
+| I2 | No read version. Any epoch. The epoch's number for its digest. A size below the epoch's start. One key twice in a submission |
+| I3 | No conflict. None at the read size itself. No expiry. No uncommitted keys. No previous generation. A reused key's first position. An empty window after a restart |
+
+Two more are safe and break another property: expiry by the committed tip splits the voters, and a single watermark lets one member expire another's submissions.
+
+The model assumes I4, and has no streams, no batches and no verdicts of the client. I4 to I6 rest on the arguments here, and need the simulator.
+
+Two versions of the model were wrong. In the first, the honest node always covered the epoch's start, and the mutation of I2.3 was harmless. So I2.3 matters only for an index that lags, which I1 allows.
+That version also let one submission be appended twice, which streams prevent, and so gave a false trace for the epoch's number.
+
+## Attacks
+
+The draft had a first-in-first-out window with each member's last evicted position. All of I2 were skips, and recovery followed the list without a window. Its core held: no attack on the read version and the conflict check themselves succeeded.
+
+### Those that changed the rules
+
+| Attack | Outcome in the draft | Remedy |
+|---|---|---|
+| A faulty leader omits a skip from a block that nobody votes for, and a false report carries it into a recovery | **A double commit.** A plan keeps uncertified blocks that pass `validate_block`. It cannot demand more holders, because a committed block may have one true holder | I4: the plan checks them |
+| The same block gets echoes, which validate nothing, and a broken enclave reports a vote for it. It becomes the next view's base | **A double commit**, if the list is checked in `check_vote_rules`, where new rules usually go. That covers only blocks above `prepared`, and a view's first block has its base there | I4: the check precedes the log |
+| Two voters with different committed tips validate one block | **A split**, if keys are evicted at the commit. One block can have 335,000 keys, so evictions would need an overlay too | I3: the start follows the parent |
+| A key is reused after its retention period, while a quiet ledger's window still has the first use. That use is evicted | **A double commit**, if the eviction deletes by digest | I3: generations, which delete no single key |
+| One submission has a key twice | **A double commit** by a careless client. The draft compared only appended keys | I2.4 |
+| A writer learns a new epoch between its lookup and its signature. Or a survivor answers from a dropped tail | **A double commit**: the size is of another committee or another chain | I1: the lookup names the digest |
+| A key has been reused, and a lying node shows its first entry | **A false `key_conflict`** from a verified entry, for a payment that has committed. With equal bytes, an old receipt for a new payment | I5: the last use, by `f + 1` nodes |
+| Honest nodes disagree at midnight on whether an old use counts, after the writer has signed | **A false `key_conflict`**: that use is below the read size, so the submission can still commit | I5: the position's bound |
+| An ordinary conflict of a submission with successors | **Every member at that origin waits.** The head stays, so each successor has a gap, and the leader holds the origin's queue for `get_gap_timeout`, at least 4 ms. At a few hundred conflicts a second it never moves freely | I6: no gap |
+| A worker redelivers the keys of a bulk request one by one, while a gateway retries the whole | **Starvation**, even without newer keys: each round loses one key, so 1,000 keys take 50 s at 50 ms a round | I5: the submissions before the contested key commit, which is half of the rest on average, so about 10 rounds |
+| A member adds conflicting submissions of falling sizes to a batch, which becomes useless again and again | The others' submissions age by up to six commits, from 1 MiB to 200 B in quarters, and count against an honest leader | I6: one discard removes that member |
+| A member has a numbered stream in the reserved range | A keyed writer takes its sequence numbers, and its own writer gets **false conflicts**. Reading a head's entry to tell them apart may need the archive | I2: the activation names a free range |
+| Short-lived writers draw streams from the whole range | 409,600 further heads at 400 members, which doubles the table | I5: the range starts at 16 |
+| A node deletes expired runs while the ledger's time is wrong, or a client's clock is behind | **A double commit**, if it answers from what remains | I1: it refuses |
+| A colluding origin sends batches whose last key conflicts | 84,000 probes on the consensus thread for each 2 MiB, without an append | I2.4 cuts that to 16,384, about the number of heads that a batch can have today |
+
+### Those that failed
+
+| Attack | Why |
+|---|---|
+| `f` nodes claim a large size, or hide a key | The lowest size counts, and the honest node's match prevents `f + 1` absences |
+| `f` nodes claim a small size, or a match that they cannot prove | It costs at most one retry, with a quorum's size. At least `f + 1` honest voters can answer |
+| All nodes of an ended epoch lie to an outdated writer | Its submission names that epoch, and is invalid. A keyed append so needs [no proof that its epoch is current](current-epoch.md), though a rejection still does |
+| A submission of a dropped epoch is withheld until the number repeats | The digest differs. It repeats only for a completed change, whose epoch has had no commit or is ended without a block |
+| A submission is withheld for over 9 days, while its retry commits on another stream | The retry's key is after the read size, so it conflicts or expires for the rest of the epoch |
+| An expired key is still in a quiet ledger's window | It is below the read size, so it blocks no reuse |
+| A submission of version 2 is withheld past the activation, or a client of 0.8.0 signs one | I2.1. Nodes must refuse it as unavailable, because an earlier copy may have committed |
+| A key from before the activation is sent again | It is below every valid read size, and the index has it |
+| A leader lists an innocent submission | The bitmap must be exact, so no honest node logs the block |
+| A leader delays a submission until it expires | That takes 2^20 keys, which are 7 s at the peak, and V1 replaces it sooner |
+| An origin refuses falsely, and then batches the submission | The retry names the same head or the same keys, so one of the two is skipped. The writer must recognize its own earlier leaf, or it reports a repeat |
+| An origin replays a committed submission | It fails at the head, before any probe |
+| A member floods keys | Others expire only after a later commit of their own. Entries without keys do not move the window |
+| A member grinds digests | Another member's digest takes 2^128 attempts. The tables need a random seed |
+| An outage builds a backlog | The window moves only with commits, and unsigned entries have no read size yet |
+| A signed loss removes keys | No node votes from the snapshot after it, and lookups refuse the range |
+| A change of keys ends the epoch under load | Each submission in flight costs one more lookup and signature |
+
+### Limits
+
+- A writer whose round trip exceeds 2^20 of the ledger's keys can starve while another writer of its member commits. That is 7 s at the peak, and less during a flood of short keyed entries.
+- Above about 1,000 simultaneous writers of one member, they share streams and retry.
+- If no report has a window, a plan cannot check its uncertified blocks. No report is then complete, so the tail is unproved. The plan keeps the blocks: a double commit also takes a faulty leader, while dropping them would lose acknowledged entries without one.
+
+## Options
+
+### The window
+
+| Option | Result |
+|---|---|
+| The last `W` keys, with each member's last evicted position | Sound with care. Each key costs a deletion and a member ID, and uncommitted blocks need an overlay of evictions |
+| One watermark | Safe, and saves 8 B per member. But another member's flood, or a slow link, expires a submission at every attempt |
+| The last `W` positions | No count of keys, but one block of 1-byte entries has 1.6 million positions, so any member can expire everything |
+| The last `H` blocks | Memory has no useful bound: `H` times 335,000 keys. Empty blocks also move it |
+| An empty window in each view, and none in snapshots | Each leader change expires everything in flight. A base from the previous view still needs that view's window |
+| No skip list: a conflict makes the batch unproposable | No new block format, but one member's conflict delays the whole batch. With redundant gateways that is most batches |
+| No skip list: execution reads the window | Blocks after a signed loss could not be executed |
+| The whole index on the vote path | No lookups by clients. But votes wait for disk reads, and a joined node could not vote until it has a week of keys |
+| **Two generations, with each member's last key** | Chosen. No deletions, and an overlay like that of the heads. It covers 7 to 14 s at the peak, in at most 2.8 million records of 24 B, and usually under 48 MiB |
+
+It expires slightly more than the first option: a later key of the member counts even if it is still in the window.
+
+### The streams
+
+The latencies are counted from a commit of 34 ms at the median and 74 ms at p99, and a lookup's round trip of up to 10 ms. A hash takes 0.31 µs per 512 B, and 0.08 µs per short input. All were measured earlier.
+
+| | Streams per writer (I5) | Stream 4294967295, numbered by execution | Fair turns |
+|---|---|---|---|
+| Latency with `w` writers | One lookup and one commit: about 84 ms at p99, plus the wait for a round | The same | Up to `w + 1` commits: about 100 ms for 2 writers and 370 ms for 10, at the median commit |
+| Meets 111 ms | If a round starts within about 25 ms | The same | No |
+| A conflict costs | Its submission and the successors, about 3 at a round per 24 ms | Its submission, or only its entry | Nothing |
+| Further hashing on the consensus thread | None | The sequence precedes the payload in a leaf: 0.4 µs per 512 B, and 1.3 µs per 2 KB. That is 6% to 20% of the thread at the peak | None |
+| The same for a block of 8 MiB | None | 5 ms at the leader, and then 5 ms at each voter | None |
+| Hashes of each payload | 1 | 2, one of them for the signature | 1 |
+| Existing code | Chains, hedges, receipts and parallel replay stay | A second kind of writer and of pending submission. Replies carry sequence numbers. Replay cannot hash a leaf before it knows the state | Only the client |
+| Users see | Other stream IDs | Nothing | Nothing |
+| Format version | Yes | Yes | No |
+
+**I5 is chosen.** The second option is better under contention, and keeps the manual's stream. But it puts work per byte on the one serial thread, and changes `leaf_hashes`, on which execution, replay, storage and receipts rely. Fair turns miss the target
+by a factor of 3 at ten writers. Two variants were also rejected. Entries without sequence numbers would break reads by stream and the audit of gapless streams. One submission in flight per stream would remove successors, but needs about three streams and calls per writer.
+
+With ten busy writers on 16 streams, a newcomer meets another with a probability of 56%, then 28% and 14%. It so settles after 0.7 moves on average, once per process.
+
+**The lookups are the main risk to the target, in the first two options alike.** With 4,000 writers, the workload's skew and a round per 24 ms, the peak has up to 68,000 rounds a second, and so 204,000 requests.
+At [15 µs for each end](envelope-load.md), that is 3 cores in the nodes and 3 in the generators. Writers of one process and member must share their rounds.
+
+## The index
+
+These follow from I1. The structure itself needs measurements.
+
+- The index may lag, because the window covers the rest. It must read its covered size before it searches, and no lookup need wait for the newest commit.
+- A term of 62 bits and the member ID collides about once in four days for the busiest member, on all nodes at once, and then needs the log or the archive. The whole digest with its position takes 48 GB for 2 billion keys, and needs neither.
+- A filter per day costs nine or ten probes for an absent key, against one in a new ledger. A cost within a factor of 2 takes fewer filters, or a fixed cost that dominates.
+- A node may delete a day only once both the ledger's time and its own clock have passed it. It stores the first day that it keeps, and refuses a lookup that needs an earlier one.
+- After a signed loss, a member is unaffected if its keyed streams have equal heads at both boundaries. The later boundary's heads may be false, so each must be confirmed by a later entry or by the node's own snapshot.
+
+## Cost
+
+| Thread | Per keyed entry | Estimate |
+|---|---|---|
+| Decoding | The envelope, one short hash, and the test for a repeated key | 0.1 to 0.2 µs |
+| Consensus, at validation | One probe of the current generation, and of the previous one only for a read size below the current one's start. A probe of, and an insertion into, one set of all uncommitted keys. Only a hit there searches the ancestors, of which there may be 16 | 1 cold and 2 warm accesses |
+| Consensus, at the commit | An insertion into the generation, a removal from that set, and 24 B appended to a chunk | 1 cold and 1 warm access |
+| Storage | 24 B written and hashed | Under 0.1 µs |
+
+With the [measured 140 to 220 ns](connections-budget.md) of a cold map and an assumed 30 ns for a warm one, the consensus thread spends **0.4 to 0.5 µs per key, or 6% to 8% at the peak**. `measure_batch` repeats the probes for the batches that it tests.
+A member without a key since the read size needs no probe. A submission without keys costs one branch and no byte, and a keyed one 40 B. The two tables take 100 MiB at 2^21 slots each. Allocate them on the first key, and reuse them: a rehash or a release would stall a vote.
+
+## Build plan
+
+**First, one commit by A, which the others start from.** It has the types and signatures, behind `FormatVersion::has_key_conflicts`. `LATEST` stays 2 until the last step.
+
+- `ReadVersion`, flagged by bit 31 of the entry count, with `Submission::read_version` and `key_digests`.
+- `Block::skipped_submissions`, and a parameter for it in `CommittedState::execute`.
+- `KeyWindow` in `CommittedState`: the bounds, each member's last key, and the records in shared immutable chunks of 4,096. A clone copies pointers, and another thread hashes each chunk once. It is optional, for a snapshot after a loss.
+- `KeyTable`: the hash tables, which only a replica and a recovery plan build from it.
+- The lookup's messages, with a digest, a size and an outcome per key. Two refusals: one for a key, and one for another epoch.
+
+Then four engineers work at once, on disjoint files. Paths are under `crates/`.
+
+| Who | Files, in order | Tests that must exist |
+|---|---|---|
+| A: the rules | `types/src/`: `submission.rs`, `batch.rs`, `block.rs`, `configuration.rs`, `format_version.rs` (I2). `execution/src/`: a new `key_window.rs`, `block_builder.rs`, whose `restore_head` must also undo keys, `execute.rs`, `committed.rs`, `validate.rs`. `consensus/src/`: `core/validation.rs` at `accept_block`, `core/chain.rs`, `proposer/`, `availability/mod.rs`, `output.rs`. `flow/src/ingress/`: `batcher.rs`, `pending.rs` (I6) | The tables against a scan of the chain, with forks and short generations. A base with an omitted skip is refused. A conflict delays no other member |
+| B: the state | `execution/src/`: `join_snapshot.rs`, `loss.rs`, and `replay/`, whose `forecast.rs` must follow the bitmap and collect keys. `storage/src/snapshot*`: the bounds, the members and the digests, with the records in one append-only file per generation, because a snapshot is written about twice a second of replay. `consensus/src/join/`, `node/src/start_mode.rs`, `recovery_files.rs`. `recovery/src/`: `report.rs`, `export.rs`, `rebuild*`. `audit/src/` | A restart, a lost `index/` and a join each give the same snapshot ID and the same verdict. A plan names a report with an omitted skip. An audit passes a signed loss |
+| C: the index | `storage/src/ledger/envelope_index/`, measured at three sizes first. `node/src/api/envelopes.rs`, with the old lookup until the activation. `health/`, and the checks of a wipe | A lookup refuses another epoch, a gap and a deleted day. Keys from before the activation count. No new key reads the archive |
+| D: the writer | `client/src/keyed/`: `lookup.rs`, `rounds.rs`, `pipeline.rs`, `repeats.rs`, which must read by position. `client/src/writer/`: `sealer.rs`, `chain.rs`, and `client/src/admission.rs`. Then each use of `KEYED_STREAM_ID` in `gateway/`, `cli/` and `bench/`. The sans-I/O part belongs in `flow/`, so that the simulator runs it | Each attack above on a verdict, with lying nodes. A bulk request against a worker that redelivers it. An epoch change and the activation in mid-flight |
+
+Last, in this order:
+
+1. A adds keyed writers, a forged bitmap and a check for duplicate keys to `simulator/` and `testkit/`, with short generations. So the generation's length must be a parameter of test ledgers.
+2. B extends the independent verifier and the history checks in `conformance/`, and the format's reference.
+3. C makes the activation choose the highest 1,024 stream IDs that no member uses, apart from 4294967295. While version 2 lasts, upgraded nodes admit no new numbered stream among the top 1,024, so the choice stays free.
+   If operators must choose a lower range, a stream that is started there before the activation commits is not protected.
+4. `LATEST` becomes 3. The upgrade steps name the stream IDs. D measures 1, 2 and 10 writers, half of all keys sent twice, and entries without keys.
