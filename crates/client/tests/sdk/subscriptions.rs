@@ -1,9 +1,11 @@
 //! Following an inbox whose pages the nodes push, also with two lying nodes of seven.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_client::{Envelope, MemberId, Position, SelectionReader, TimeRange};
 use nuvale_types::fixtures::build_configuration;
+use parking_lot::Mutex;
 
 use crate::mock::{Behavior, MockCluster, STREAM};
 
@@ -19,7 +21,11 @@ async fn commit_payments(mock: &MockCluster, count: u64) {
 
 /// Reads the entry at position 0, which starts a subscription on nodes 0, 1 and 2.
 async fn start_follower() -> (MockCluster, SelectionReader) {
-    let mock = MockCluster::start_from(build_configuration(7, 2)).await;
+    start_follower_among(7).await
+}
+
+async fn start_follower_among(node_count: u16) -> (MockCluster, SelectionReader) {
+    let mock = MockCluster::start_from(build_configuration(node_count, 2)).await;
     mock.enable_framed_reads();
     commit_payments(&mock, 2).await;
     let mut reader =
@@ -99,4 +105,34 @@ async fn the_third_follower_of_one_client_sends_requests() {
         has_sent_requests.push(mock.count_selection_requests() > request_count);
     }
     assert_eq!(has_sent_requests, [false, false, true]);
+}
+
+#[tokio::test]
+async fn a_witness_that_sends_an_ordinary_page_confirms_no_omission() {
+    let (mock, mut reader) = start_follower().await;
+    mock.set_all_behaviors(&Behavior::IgnorePositionRequests);
+    mock.set_behavior(0, Behavior::InvertPushes(vec![2]));
+    commit_payments(&mock, 20).await;
+    assert_next_positions(&mut reader, 2..22).await;
+}
+
+#[tokio::test]
+async fn an_oversized_list_of_positions_ends_the_subscription() {
+    let (mock, mut reader) = start_follower().await;
+    let request_count = mock.count_selection_requests();
+    mock.set_behavior(1, Behavior::PadPositions);
+    commit_payments(&mock, 2).await;
+    assert_next_positions(&mut reader, 2..4).await;
+    assert!(mock.count_selection_requests() > request_count);
+}
+
+/// Three sites of three nodes. The first keeps sending empty pages of its old ledger.
+#[tokio::test]
+async fn a_follower_leaves_a_site_that_is_cut_off() {
+    let (mock, mut reader) = start_follower_among(9).await;
+    let old_ledger = Arc::new(Mutex::new(mock.lock_ledger().clone()));
+    (0..3).for_each(|index| mock.set_behavior(index, Behavior::Serve(old_ledger.clone())));
+    commit_payments(&mock, 2).await;
+    let next_page = assert_next_positions(&mut reader, 2..4);
+    tokio::time::timeout(Duration::from_secs(60), next_page).await.unwrap();
 }

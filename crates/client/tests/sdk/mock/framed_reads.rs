@@ -57,19 +57,24 @@ async fn answer_query(service: &MockService, query: Query) -> Result<Answer, Sta
 
 /// Advances `request` past the answer.
 fn answer_repetition(service: &MockService, request: &mut SelectEntriesRequest) -> Option<Answer> {
-    let inverted_positions = match service.0.behavior.lock().clone() {
+    let behavior = service.0.behavior.lock().clone();
+    let ledger = if let Behavior::Serve(ledger) = &behavior { ledger } else { &service.0.ledger };
+    let inverted_positions = match behavior.clone() {
         Behavior::WithholdPushes => return None,
         Behavior::InvertSelection(positions) | Behavior::InvertPushes(positions) => positions,
         _ => Vec::new(),
     };
     let is_selected = |position, is_match| is_match != inverted_positions.contains(&position);
-    let mut response = service.0.ledger.lock().select_entries(request.clone(), is_selected);
+    let mut response = ledger.lock().select_entries(request.clone(), is_selected);
     let certificate: Certificate = decode(&response.prefix.as_ref()?.certificate).unwrap();
     request.freshness.as_mut()?.known_size = certificate.header.checkpoint.size;
     request.from_position = response.end_position;
-    if request.requests_positions {
+    if request.requests_positions && !matches!(behavior, Behavior::IgnorePositionRequests) {
         response.positions = response.runs.drain(..).map(|run| run.first_position).collect();
         response.prefix = None;
+        if matches!(behavior, Behavior::PadPositions) {
+            response.range_proof = vec![0; 1 << 20].into();
+        }
     }
     Some(Answer::SelectEntries(response))
 }

@@ -71,6 +71,10 @@ pub enum Behavior {
     InvertPushes(Vec<u64>),
     /// Never answers a request that repeats.
     WithholdPushes,
+    /// Answers with an ordinary page despite `requests_positions`, like release 0.8.0.
+    IgnorePositionRequests,
+    /// Adds a MiB to each true list of positions.
+    PadPositions,
     /// Claims that every idempotency key is absent, and that no writer has requested a turn.
     HideKeys,
     /// Looks up keys in the shortest prefix of their stream that the request allows.
