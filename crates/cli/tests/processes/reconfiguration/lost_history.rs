@@ -74,12 +74,23 @@ async fn install_plan_with_lost_history(cluster: &mut TestCluster) {
     cluster.append_lines(0, "the last entry before the recovery").await;
     cluster.kill_all_nodes();
     for node_id in survivor_ids {
+        remove_fetched_history(cluster, node_id);
         cluster.run_as_operator(&format_export(node_id)).await;
         fs::write(cluster.get_directory().get_settings_file(node_id), "").unwrap();
     }
     let edits = cluster.generate_nodes(&[4, 5]).await
         + " --replace 2=4 --replace 3=5 --accept-lost-history";
     install_plan(cluster, &survivor_ids.map(|id| format!("{id}.report")), &edits).await;
+}
+
+/// No rate limits a node's first page, which commits the first entries if their block is short.
+fn remove_fetched_history(cluster: &TestCluster, node_id: NodeId) {
+    let data_directory = cluster.get_state_path(node_id, StatePart::Data);
+    let segment_file = data_directory.join("log/0000000000.segment");
+    let mut bytes = fs::read(&segment_file).unwrap();
+    bytes[LogOffset::START.byte as usize..].fill(0);
+    fs::write(segment_file, bytes).unwrap();
+    fs::remove_file(data_directory.join("log.end")).unwrap();
 }
 
 async fn wait_for_kept_entry(cluster: &TestCluster, node_id: NodeId) {
