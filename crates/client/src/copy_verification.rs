@@ -47,7 +47,13 @@ impl Client {
             let poll_node = |mut node: Node| async move {
                 let response = node.rpc.challenge_history(request.clone()).await?.into_inner();
                 match response.verified_bytes {
-                    _ if response.is_copy_verified => Ok((Some(decode_answer(&response)?), None)),
+                    _ if response.is_copy_verified => {
+                        // C6: a copy of a dropped branch may be intact, and longer than `size`.
+                        if !response.certificate.is_empty() {
+                            node.verify_certificate(&response.certificate).await?;
+                        }
+                        Ok((Some(decode_answer(&response)?), None))
+                    }
                     bytes if bytes == previous_bytes => {
                         Err(Status::unavailable("the verification of its copy has stalled").into())
                     }

@@ -6,11 +6,13 @@ mod tampering;
 use std::sync::Arc;
 
 use nuvale_types::fixtures::{
-    build_certificate, collect_signatures, sign_statement, sign_submission,
+    build_certificate, collect_signatures, derive_operator_key, sign_configuration_record,
+    sign_statement, sign_submission,
 };
 use nuvale_types::{
-    Batch, BatchHeader, Block, BlockRef, Checkpoint, Committee, ControlRecord, Header,
-    Justification, MemberId, NodeId, Statement, StreamHead, StreamId, StreamKey, Submission, View,
+    Batch, BatchHeader, Block, BlockRef, Checkpoint, Committee, ControlRecord, EpochChain, Header,
+    Justification, MemberId, NodeId, RecoveryPlan, Statement, StreamHead, StreamId, StreamKey,
+    Submission, View,
 };
 
 pub use self::branch::Branch;
@@ -142,4 +144,33 @@ fn sign_block(
     let block =
         Block { header, batch_digests, proposal_signature: proposal.signature, justification };
     Arc::new(FullBlock { id, block: block.into(), batches })
+}
+
+impl ChainBuilder {
+    /// The epochs after a recovery that keeps the committed blocks, and whose tail is unproved.
+    pub fn build_recovered_epochs(&self) -> EpochChain {
+        let committee = self.state.committee();
+        let record = sign_configuration_record(committee, committee.configuration().clone());
+        let batch = self.build_batch(Vec::new(), vec![ControlRecord::Configuration(record.into())]);
+        let Execution { seal, checkpoint, .. } = self.state.execute(&[], &[batch]);
+        let seal = seal.expect("the batch has a configuration record");
+        let (record, proof) = (seal.record.clone(), seal.inclusion_proof.clone());
+        let mut plan = RecoveryPlan::new(committee, self.state.tip(), record, proof, checkpoint);
+        plan.mark_unproved_tail();
+        let operator_ids = committee.configuration().operators.iter().map(|operator| operator.id);
+        let signatures =
+            Vec::from_iter(operator_ids.map(|id| plan.sign(id, &derive_operator_key(id))));
+        let proof = plan.build_proof(committee, &signatures).expect("all operators have signed");
+        let mut epochs = self.state.epochs().clone();
+        epochs.extend(proof.into()).expect("the proof ends the newest epoch");
+        epochs
+    }
+
+    /// Commits a change to an equal configuration.
+    pub fn commit_epoch_end(&mut self) -> Commit {
+        let committee = self.state.committee();
+        let record = sign_configuration_record(committee, committee.configuration().clone());
+        let batch = self.build_batch(Vec::new(), vec![ControlRecord::Configuration(record.into())]);
+        self.commit_batches(vec![batch])
+    }
 }

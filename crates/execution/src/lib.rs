@@ -6,6 +6,7 @@ mod attachment;
 mod block_builder;
 mod close_state;
 mod committed;
+mod dropped_state;
 mod encoding;
 mod execute;
 #[cfg(feature = "fixtures")]
@@ -21,6 +22,7 @@ pub use attachment::Attachment;
 pub use block_builder::{BatchEffect, BlockBuilder};
 pub use close_state::CloseState;
 pub use committed::{Commit, CommittedState, StreamTable};
+pub use dropped_state::{BranchTip, have_conflicting_epochs};
 pub use execute::{AppendedSubmission, ExecutedBlock, Execution, FullBlock, Seal};
 pub use history_report::{Boundary, BoundaryProof, HistoryReport};
 pub use join_snapshot::{JoinSnapshot, SnapshotId};

@@ -12,11 +12,15 @@ use nuvale_api::epoch_file::{
     extend_from_file, get_planned_snapshot_file, get_recovery_block_file,
 };
 use nuvale_api::files::{FileError, FileErrorCause, check_exists, read_json_file};
-use nuvale_execution::{FullBlock, Recovered, SnapshotId};
+use nuvale_execution::{FullBlock, Recovered, SnapshotId, have_conflicting_epochs};
+use nuvale_storage::HistoryWriter;
 use nuvale_types::encoding::decode;
 use nuvale_types::{Committee, Epoch, EpochChain, Height, PlannedSnapshot};
 
 pub use self::planned_state::install_planned_state;
+
+const DROPPED_LOG_ADVICE: &str =
+    "keep that directory for the audit, and start the node with an earlier backup or an empty one";
 
 /// Holds the epoch proofs from peers that a start needs: those up to a recovery, or a missed change (C10).
 pub fn get_received_epoch_file(data_directory: &Path) -> PathBuf {
@@ -44,6 +48,27 @@ pub fn load_received_epochs(epochs: &mut EpochChain, data_directory: &Path) -> a
     }
 }
 
+/// C6, J4: fails unless `part` is a prefix of the ledger with `epochs`. A node may have joined without a replay of
+/// that part, or before it knew of a recovery.
+pub fn check_history_is_kept(
+    cluster_file: &Path,
+    epochs: &EpochChain,
+    part: &HistoryWriter,
+) -> anyhow::Result<()> {
+    let state = &part.recovered().state;
+    let (epoch, height) = state.get_epoch_and_height();
+    anyhow::ensure!(
+        !have_conflicting_epochs(state.epochs(), epochs) && !part.contradicts_target(),
+        "its history ends with block {height} of epoch {epoch} of another branch than the ledger's, such \
+         as one that a recovery has dropped: {DROPPED_LOG_ADVICE}"
+    );
+    // In the epoch of its target, the check of the next part covers this one.
+    match epoch < part.target().epoch {
+        true => check_commit_is_kept(cluster_file, epochs, part.recovered()),
+        false => Ok(()),
+    }
+}
+
 /// C6: fails unless the recovery of the epoch of `recovered`, if any, has kept the block that it has committed.
 pub fn check_commit_is_kept(
     cluster_file: &Path,
@@ -63,10 +88,9 @@ pub fn check_commit_is_kept(
             }
         }
     }
-    let advice = "keep that directory for the audit, and start the node with an earlier backup or an empty one";
     anyhow::ensure!(
         height < kept_height || tip.digest == kept_digest,
-        "it has committed block {height} of epoch {epoch}, which a recovery has dropped: {advice}"
+        "it has committed block {height} of epoch {epoch}, which a recovery has dropped: {DROPPED_LOG_ADVICE}"
     );
     // The certified block is the first of its size or a descendant, and the plan has every later block.
     let is_certified = |certified_size: u64| match tip.checkpoint.size.cmp(&certified_size) {
@@ -79,7 +103,7 @@ pub fn check_commit_is_kept(
     anyhow::ensure!(
         tip.digest == kept_digest || epochs.find_unproved_tail(epoch).is_none_or(is_certified),
         "it has committed block {height} of epoch {epoch}, which a recovery may have dropped: run \
-         `nuvale recovery install` with that plan, whose blocks decide it; or {advice}"
+         `nuvale recovery install` with that plan, whose blocks decide it; or {DROPPED_LOG_ADVICE}"
     );
     Ok(())
 }

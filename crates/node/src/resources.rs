@@ -25,7 +25,9 @@ use crate::health::{SharedHealth, StartStep};
 use crate::identity::{IdentityCheck, MismatchError};
 use crate::listener::{bind_listener, derive_listen_address};
 use crate::membership::find_outgoing_committee;
-use crate::recovery_files::{check_commit_is_kept, install_planned_state, load_received_epochs};
+use crate::recovery_files::{
+    check_commit_is_kept, check_history_is_kept, install_planned_state, load_received_epochs,
+};
 use crate::settings::NodeSettings;
 
 const ENCLAVE_START_TIMEOUT: Duration = Duration::from_secs(30);
@@ -106,14 +108,11 @@ impl Resources {
         let mut saved_proofs = options.known_epochs.proofs().iter();
         (saved_proofs.try_for_each(|proof| epochs.extend(proof.clone())))
             .context("cluster.epochs.json conflicts with the epochs in the data directory")?;
-        // A part of the history is a prefix of the next part, unless its epoch has ended in between.
-        let history = storage.history.iter();
-        let history = history.filter(|it| it.state().committee().epoch() < it.target().epoch);
         let cluster_file = options.directory.get_cluster_file();
-        for recovered in history.map(|writer| writer.recovered()).chain([&storage.recovered]) {
-            check_commit_is_kept(&cluster_file, &epochs, recovered)
-                .with_context(|| format!("cannot use the log in {:?}", options.data_directory))?;
-        }
+        (storage.history.iter())
+            .try_for_each(|part| check_history_is_kept(&cluster_file, &epochs, part))
+            .and_then(|()| check_commit_is_kept(&cluster_file, &epochs, &storage.recovered))
+            .with_context(|| format!("cannot use the log in {:?}", options.data_directory))?;
         if storage.is_state_unconfirmed() && !storage.ledger.has_gap_in_last_part() {
             if install_planned_state(&mut storage, &epochs, &cluster_file, &options.data_directory)?
             {
@@ -277,6 +276,7 @@ impl NodeOptions {
             replay_progress,
             deferrable_parts,
             repairs_log_gaps: true,
+            known_epochs: Some(self.known_epochs.clone()),
             installed_loss_directory: Some(self.directory.get_cluster_file().with_file_name(".")),
             ..self.settings.get_storage_options(self.node_id)
         };

@@ -11,13 +11,16 @@ mod deferred_replay;
 mod snapshot_file;
 mod split;
 
+use std::cmp::Ordering;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 
 use crossbeam_channel::Receiver;
-use nuvale_execution::{Commit, CommittedState, JoinSnapshot, LogRecord, Recovered, SnapshotId};
-use nuvale_types::Committee;
+use nuvale_execution::{
+    Commit, CommittedState, JoinSnapshot, LogRecord, Recovered, SnapshotId, have_conflicting_epochs,
+};
+use nuvale_types::{BlockRef, Committee, Epoch};
 
 pub use copies::OpenedLogPart;
 pub use deferred_replay::{DeferrableParts, DeferredReplay};
@@ -83,7 +86,8 @@ pub(crate) fn open_stores(
             false => StoreRole::EarlierHistory,
         };
         let store = replayed.start_threads(lock.clone(), history, role, send_count)?;
-        let target = snapshot.state().compute_history_id();
+        let (target, target_block) =
+            (snapshot.state().compute_history_id(), snapshot.state().tip());
         history = Some(History { ledger: store.ledger.clone(), snapshot });
         let record_count = 0;
         writers.push(HistoryWriter {
@@ -91,6 +95,7 @@ pub(crate) fn open_stores(
             part,
             next_part,
             target,
+            target_block,
             durable_counts,
             record_count,
             durable_count: 0,
@@ -156,8 +161,26 @@ fn has_overtaken(history: &Recovery, joined: &Recovered) -> bool {
         (log.state.committee().epoch(), slots.max())
     };
     !history.log_end.is_history_end()
+        && !have_conflicting_epochs(history.recovered.state.epochs(), joined.state.epochs())
+        && !contradicts_block(
+            &history.recovered,
+            joined.state.committee().epoch(),
+            joined.state.tip(),
+        )
         && history.recovered.state.get_epoch_and_height() >= joined.state.get_epoch_and_height()
         && find_last_slot(&history.recovered) > find_last_slot(joined)
+}
+
+/// Whether the last committed blocks of `log` cannot be on one chain with `expected`, which is of `epoch`.
+fn contradicts_block(log: &Recovered, epoch: Epoch, expected: BlockRef) -> bool {
+    let blocks = log.list_committed_blocks();
+    let mut refs = blocks.iter().map(|block| block.header.compute_ref()).chain([log.state.tip()]);
+    log.state.committee().epoch() == epoch
+        && refs.any(|BlockRef { height, digest, checkpoint }| match height.cmp(&expected.height) {
+            Ordering::Equal => digest != expected.digest,
+            _ if checkpoint.size == expected.checkpoint.size => checkpoint != expected.checkpoint,
+            order => order != checkpoint.size.cmp(&expected.checkpoint.size),
+        })
 }
 
 /// The snapshot goes last, so that the next start repeats an interrupted removal.
@@ -183,6 +206,7 @@ pub struct HistoryWriter {
     /// The part that continues `target`.
     next_part: LogPart,
     target: SnapshotId,
+    target_block: BlockRef,
     durable_counts: Receiver<Result<u64, StorageError>>,
     record_count: u64,
     durable_count: u64,
@@ -204,6 +228,15 @@ impl HistoryWriter {
     /// Whether the part ended below its target when the directory was opened.
     pub fn has_gap(&self) -> bool {
         self.recovered().state.get_epoch_and_height() < (self.target.epoch, self.target.height)
+    }
+
+    /// J4: whether the part had other blocks than those of its target when the directory was opened. The
+    /// transfer compares only the blocks that it adds.
+    pub fn contradicts_target(&self) -> bool {
+        // J6: the height and the digest of a `resume` may be false.
+        !self.is_target_inserted()
+            && !self.is_part_inserted()
+            && contradicts_block(self.recovered(), self.target.epoch, self.target_block)
     }
 
     /// Whether the target is from [`HistoryWriter::insert_part`], so that no quorum has attested it.

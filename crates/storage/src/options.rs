@@ -2,6 +2,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nuvale_types::EpochChain;
+
 use crate::disk::SystemPageIo;
 use crate::{ArchiveOptions, DeferrableParts, PageIo, ReplayProgress, StorageError};
 
@@ -53,6 +55,8 @@ pub struct StorageOptions {
     /// J7: a replay that lacks a block looks for a signed loss here, and in `log/`. It then splits the log at that
     /// loss, despite `refuses_lost_records` and `repairs_log_gaps`.
     pub installed_loss_directory: Option<PathBuf>,
+    /// C6: no log is split at a loss that a recovery of these epochs has dropped. A replay may not reach that recovery.
+    pub known_epochs: Option<EpochChain>,
 }
 
 impl Default for StorageOptions {
@@ -74,6 +78,7 @@ impl Default for StorageOptions {
             defers_after_one_retry: false,
             repairs_log_gaps: false,
             installed_loss_directory: None,
+            known_epochs: None,
         }
     }
 }

@@ -29,7 +29,9 @@ impl LossExchange {
     pub fn run(self) -> Infallible {
         let mut last_peer = None;
         loop {
-            self.losses.load_installed_files(&self.ledger.get_epochs());
+            let epochs = self.ledger.get_epochs();
+            self.losses.update_epochs(&epochs);
+            self.losses.load_installed_files(&epochs);
             self.ledger.set_lost_ranges(&self.losses.get_ranges());
             if let Err(error) = self.losses.save_files() {
                 tracing::warn!(%error, "cannot yet save a signed loss");
@@ -47,12 +49,12 @@ impl LossExchange {
 
     /// Ignores all replies but that of `peer`. Returns `None` at the end of the round.
     fn wait_for_unknown_digest(&self, peer: Option<NodeId>) -> Option<(NodeId, Digest)> {
-        let (deadline, known) = (Instant::now() + ROUND_INTERVAL, self.losses.list_losses());
+        let deadline = Instant::now() + ROUND_INTERVAL;
         while Instant::now() < deadline {
             if let Some(ReceivedReply { sender, reply, .. }) = self.client.wait_for_reply()
                 && let JoinReply::LossDigests(digests) = reply
                 && Some(sender) == peer
-                && let Some(digest) = digests.into_iter().find(|it| !known.contains_key(it))
+                && let Some(digest) = digests.into_iter().find(|it| !self.losses.contains_loss(*it))
             {
                 return Some((sender, digest));
             }

@@ -101,7 +101,10 @@ impl FailedReplay<'_> {
         candidates.retain(|(_, loss, _)| loss.declaration.ledger_id == self.epochs.ledger_id());
         candidates.sort_by_key(|(range, ..)| range.resume);
         candidates.into_iter().find_map(|(range, loss, index)| {
-            Some((range.clone(), loss.decode_snapshot(index, self.epochs).ok()?))
+            let snapshot = loss.decode_snapshot(index, self.epochs).ok()?;
+            let tip = snapshot.state().get_branch_tip();
+            let mut known_epochs = options.known_epochs.iter().chain([self.epochs]);
+            (!known_epochs.any(|epochs| tip.is_dropped(epochs))).then(|| (range.clone(), snapshot))
         })
     }
 

@@ -389,6 +389,46 @@ fn a_history_that_has_overtaken_the_joined_part_replaces_it() {
     }
 }
 
+/// Opens a directory that has joined `joined` at its end, and whose first part has `first_part`.
+fn open_with_first_part(joined: &History, first_part: &History, directory: &Path) -> TestNode {
+    TestNode::open(directory, build_options()).commit(&first_part.commits);
+    install_join_snapshot(directory, &build_snapshot(joined, joined.commits.len())).unwrap();
+    TestNode::open(directory, build_options())
+}
+
+#[test]
+fn a_history_of_another_branch_contradicts_its_target_at_any_length() {
+    let mut joined = History::with_blocks(5);
+    let mut other = joined.clone();
+    joined.add_entries(build_stream(0, 7), &["a", "b", "c"]);
+    joined.add_empty_blocks(1);
+    let contradicts_target = |first_part: &History| {
+        let directory = tempdir().unwrap();
+        let node = open_with_first_part(&joined, first_part, directory.path());
+        // A first part that reaches the snapshot replaces an empty joined part.
+        node.storage.history.first().is_some_and(|part| part.contradicts_target())
+    };
+    assert!(!contradicts_target(&other) && !contradicts_target(&joined));
+    other.add_entries(build_stream(0, 7), &["d", "e", "f"]);
+    for _ in 0..2 {
+        assert!(contradicts_target(&other));
+        other.add_empty_blocks(1);
+    }
+}
+
+#[test]
+fn a_longer_history_of_a_dropped_epoch_does_not_replace_the_joined_part() {
+    let [joined, dropped] = [(5, 3), (6, 10)].map(|(first_count, second_count)| {
+        let mut history = History::with_blocks(first_count);
+        history.end_epoch();
+        history.add_blocks(second_count);
+        history
+    });
+    let directory = tempdir().unwrap();
+    let node = open_with_first_part(&joined, &dropped, directory.path());
+    assert_eq!(node.storage.recovered.state.tip(), joined.builder.state.tip());
+}
+
 #[test]
 fn the_history_is_archived_while_it_is_fetched() {
     let (history, directory, archive) = (build_history(), tempdir().unwrap(), tempdir().unwrap());

@@ -320,6 +320,17 @@ fn a_replay_splits_the_log_at_a_signed_loss_and_keeps_every_other_entry() {
     }
 }
 
+#[test]
+fn a_replay_does_not_split_the_log_at_a_loss_that_a_recovery_has_dropped() {
+    let (history, directory) = (build_history(), tempdir().unwrap());
+    write_damaged_backup(&history, directory.path());
+    let known_epochs =
+        Some(History::with_blocks(LOST_INDEXES.end - 1).builder.build_recovered_epochs());
+    let options = StorageOptions { known_epochs, repairs_log_gaps: true, ..build_options() };
+    let node = TestNode::open(directory.path(), options);
+    assert!(node.storage.history.is_empty() && node.storage.ledger.has_log_gaps());
+}
+
 /// Each crash leaves some of the new part's files in its staging directory, and a prefix of the original log.
 #[test]
 fn an_interrupted_split_loses_no_entry() {

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use nuvale_api::epoch_file::{extend_from_file, get_epoch_file};
+use nuvale_api::epoch_file::{extend_from_file, get_epoch_file, read_epochs};
 use nuvale_api::files::{create_file, read_cluster_file, read_key_file, read_toml_file};
 use nuvale_execution::{CommittedState, FullBlock, HistoryReport, RECENT_BLOCK_COUNT};
 use nuvale_node::{NodeSettings, SignedLosses, get_received_epoch_file, get_restore_marker_file};
@@ -191,6 +191,8 @@ fn open_log(
         deferrable_parts: DeferrableParts::History,
         defers_after_one_retry: skip_archive,
         moved_archive_url: read_archive_url(location),
+        // An unusable file is reported after the replay.
+        known_epochs: read_epochs(location.get_directory().get_cluster_file()).ok(),
         installed_loss_directory: Some(
             location.get_directory().get_cluster_file().with_file_name("."),
         ),

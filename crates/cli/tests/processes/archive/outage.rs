@@ -1,6 +1,7 @@
 //! Clusters whose archives are unreachable.
 
 use super::*;
+use crate::reconfiguration::disaster::format_export;
 
 const FIRST_TREE_FILE: &str = "index/tree-00.table";
 
@@ -162,7 +163,7 @@ async fn a_node_restored_from_a_backup_votes_without_the_archive_and_keeps_its_h
 
     // It counts as a survivor, and reports the backup's positions as missing.
     cluster.stop_nodes(&[NODE]).await.unwrap();
-    let export = cluster.invoke_as_operator(&crate::reconfiguration::disaster::format_export(NODE));
+    let export = cluster.invoke_as_operator(&format_export(NODE));
     let stderr = export.run().await.expect_exit_code(0).stderr;
     assert!(stderr.contains("another survivor must have positions 0 to"), "{stderr}");
     assert!(stderr.matches("repeating a request").count() > 1, "{stderr}");
@@ -190,4 +191,79 @@ async fn a_node_restored_from_a_backup_votes_without_the_archive_and_keeps_its_h
         audit[0]["entry_count"].as_u64().unwrap()
             > receipts.last().unwrap()["position"].as_u64().unwrap()
     );
+}
+
+/// Drops the epochs after that of node 0's log. Leaves `NODE` stopped.
+async fn resume_from_node_0(cluster: &mut TestCluster) {
+    let node_ids = cluster.list_nodes();
+    fs::remove_file(cluster.resolve_path("cluster.epochs.json")).unwrap();
+    fs::write(cluster.get_state_path(NodeId(0), StatePart::Data).join("restored"), "").unwrap();
+    cluster.run_as_operator(&format_export(NodeId(0))).await;
+    let mut edits = "--accept-unproved-tail".to_owned();
+    for node_id in &node_ids {
+        let rotate = format!("rotate --cluster-dir . --node {node_id}");
+        cluster.generate_part(&format!("{node_id}.toml"), &rotate).await;
+        edits += &format!(" --rekey {node_id}.toml");
+    }
+    crate::reconfiguration::disaster::install_plan(cluster, &["0.report".into()], &edits).await;
+    for node_id in node_ids {
+        cluster.run_as_operator(&format!("keygen activate --cluster-dir . --node {node_id}")).await;
+        if node_id != NodeId(0) {
+            cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
+        }
+        if node_id != NODE {
+            cluster.start_node(node_id).unwrap();
+        }
+    }
+}
+
+/// The new epoch 1 has more entries than the dropped one, in fewer blocks.
+#[tokio::test]
+async fn a_backup_of_a_dropped_epoch_does_not_become_the_history_of_a_join_without_the_archive() {
+    let mut cluster = TestCluster::create(4).await;
+    let (path, url) = get_archive_directory(&cluster);
+    configure_archive(&cluster, &url, "").await;
+    for node_id in cluster.list_nodes() {
+        let settings_file = cluster.get_directory().get_settings_file(node_id);
+        let settings = fs::read_to_string(&settings_file).unwrap() + "timeout_ms = 500\n";
+        fs::write(settings_file, if node_id == NODE { &settings } else { "" }).unwrap();
+    }
+    cluster.start_and_wait().await;
+    cluster.append_lines(0, "kept").await;
+    cluster
+        .invoke_as_member(0, "read --count 0 --node 0 --min-size 1 --timeout 60s")
+        .read_json()
+        .await;
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+    let early_backup = cluster.back_up_state(NodeId(0), &[StatePart::Data]).unwrap();
+    cluster.start_and_wait().await;
+    cluster.prepare_change("--revoke member:3").await;
+    cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
+    let (data_directory, mut dropped_count) = (cluster.get_state_path(NODE, StatePart::Data), 0);
+    wait_until("the first segment is evicted", async || {
+        dropped_count += cluster.append_lines(1, &generate_lines(5000, 1)).await.len();
+        dropped_count >= 50 && !data_directory.join(FIRST_SEGMENT).exists()
+    })
+    .await;
+    cluster.kill_all_nodes();
+    let backup_directory = cluster.resolve_path("backup");
+    crate::backup::create_backup(&data_directory, &backup_directory);
+
+    cluster.roll_back_state(&early_backup).unwrap();
+    resume_from_node_0(&mut cluster).await;
+    cluster.append_lines(2, &"repeated\n".repeat(dropped_count + 1)).await;
+    fs::remove_dir_all(&data_directory).ok();
+    fs::rename(&backup_directory, &data_directory).unwrap();
+    fs::write(data_directory.join("restored"), "").unwrap();
+    fs::rename(&path, path.with_extension("unmounted")).unwrap();
+    cluster.start_node(NODE).unwrap();
+    wait_until("the node has joined", async || {
+        let mut names = fs::read_dir(&data_directory).unwrap().map(|it| it.unwrap().file_name());
+        names.any(|name| {
+            name.to_str().is_some_and(|it| it.starts_with("join") && it.ends_with(".snapshot"))
+        })
+    })
+    .await;
+    fs::rename(path.with_extension("unmounted"), &path).unwrap();
+    cluster.wait_for_log(NODE, "of another branch than the ledger's").await;
 }
