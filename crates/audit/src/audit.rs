@@ -79,6 +79,9 @@ impl Audit {
         let earlier_size =
             self.earlier.as_ref().map_or(0, |earlier| earlier.totals.checkpoint.size);
         let all_sources = self.sources.clone();
+        let proved_fork = self.sources.iter().find_map(Source::find_proved_fork);
+        // Resuming takes requests, whose failure would precede that finding.
+        self.is_full |= proved_fork.is_some();
         let (start, all_items) = self.open_sources()?;
         let is_resumed = start.state.certificate().is_some();
         let all_expectations = is_resumed.then(|| self.expectations.clone());
@@ -105,7 +108,14 @@ impl Audit {
             earlier_offsets: start.block_offsets.clone(),
             block_times: BlockTimeChecker::default(),
         };
-        let result = comparison.run(&mut show_progress);
+        let result = match (comparison.run(&mut show_progress), proved_fork) {
+            (Err(Interruption::Finding(finding)), _)
+                if matches!(finding.kind, FindingKind::Fork | FindingKind::LostTail) =>
+            {
+                Err(finding.into())
+            }
+            (result, proved_fork) => proved_fork.map_or(result, |finding| Err(finding.into())),
+        };
         let is_invalid =
             matches!(&result, Err(Interruption::Finding(it)) if it.kind == FindingKind::Invalid);
         // A log may hold the earlier audit's last block as a discarded one. Only its committed chain shows that.

@@ -12,6 +12,8 @@ pub enum AuditError {
     Client(#[from] nuvale_client::Error),
     #[error("{name} does not serve block {height} of epoch {epoch}: audit another node")]
     MissingBlock { name: String, epoch: Epoch, height: Height },
+    #[error("{name} sends blocks slowly")]
+    SlowNode { name: String },
     #[error(
         "{name} ends before a receipt or an earlier audit, and has log.dirty, so its last blocks may \
          be in a counter file that the audit cannot read, also if another node's is beside it: \

@@ -1,20 +1,23 @@
 //! Tells a faulty node from a faulty ledger, for a source that may read from any node.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
-use nuvale_execution::CommittedState;
+use nuvale_execution::{BlockKey, CommittedState};
 use nuvale_types::NodeId;
 
 use crate::copy::Interruption;
-use crate::source::Items;
+use crate::source::{INITIAL_RATE_WINDOW, Items};
 use crate::{AuditError, NodeDefect, NodeSource};
 
 /// After a defect, the audit continues on one node at a time, so that each later defect is that
 /// node's. A defect is the ledger's once `max_faulty + 1` nodes show it at one position.
 pub(crate) struct Failover {
     source: NodeSource,
-    /// The voting nodes that are not tried yet. `None` before the first defect.
-    remaining_nodes: Option<VecDeque<NodeId>>,
+    /// The voting nodes that have not failed in this round, in the order in which they are tried.
+    remaining_nodes: VecDeque<NodeId>,
+    /// The last committed block at the start of each round that failures have started.
+    round_starts: Vec<BlockKey>,
+    slow_turn_count: usize,
     pinned_node: Option<NodeId>,
     /// The nodes that sent records of the current pipeline.
     senders: Vec<NodeId>,
@@ -23,8 +26,22 @@ pub(crate) struct Failover {
 
 impl Failover {
     pub fn new(source: NodeSource) -> Self {
-        let (senders, defects) = Default::default();
-        Self { source, remaining_nodes: None, pinned_node: None, senders, defects }
+        let (remaining_nodes, round_starts, slow_turn_count, senders, defects) = Default::default();
+        let pinned_node = None;
+        Self {
+            source,
+            remaining_nodes,
+            round_starts,
+            slow_turn_count,
+            pinned_node,
+            senders,
+            defects,
+        }
+    }
+
+    /// The audit continues on any node.
+    pub fn unpin_node(&mut self) {
+        (self.remaining_nodes, self.round_starts, self.pinned_node) = Default::default();
     }
 
     pub fn record_sender(&mut self, node_id: NodeId) {
@@ -54,11 +71,18 @@ impl Failover {
                 let (node_id, finding) = (self.pinned_node, finding.clone());
                 let position = finding.position;
                 self.defects.push(NodeDefect { node_id, finding });
-                let is_equal = |defect: &&NodeDefect| {
-                    defect.node_id.is_some() && defect.finding.position == position
-                };
-                if self.defects.iter().filter(is_equal).count() > committee.quorums().max_faulty {
+                let equal = self.defects.iter().filter(|it| it.finding.position == position);
+                let node_ids = BTreeSet::from_iter(equal.filter_map(|defect| defect.node_id));
+                if node_ids.len() > committee.quorums().max_faulty {
                     return Err(interruption);
+                }
+            }
+            // Every node may be slow, as on a slow link.
+            Interruption::Error(AuditError::SlowNode { .. }) => {
+                self.slow_turn_count += 1;
+                match self.remaining_nodes.is_empty() {
+                    true => self.round_starts.clear(),
+                    false => self.remaining_nodes.extend(self.pinned_node),
                 }
             }
             // The client has already asked every node.
@@ -67,15 +91,26 @@ impl Failover {
             }
             Interruption::Error(_) => {}
         }
-        let remaining_nodes = self.remaining_nodes.get_or_insert_with(|| {
-            let mut node_ids: Vec<_> =
-                committee.configuration().nodes.iter().map(|node| node.id).collect();
+        let (tip, nodes) = (state.get_epoch_and_height(), &committee.configuration().nodes);
+        // A node that has lacked earlier blocks may have the next ones.
+        if self.remaining_nodes.is_empty()
+            && self.round_starts.last() != Some(&tip)
+            && self.round_starts.len() < nodes.len()
+        {
+            self.round_starts.push(tip);
+            let mut node_ids = Vec::from_iter(nodes.iter().map(|node| node.id));
             node_ids.sort_by_key(|node_id| self.senders.contains(node_id));
-            node_ids.into()
-        });
-        let Some(node_id) = remaining_nodes.pop_front() else { return Err(interruption) };
+            self.remaining_nodes = node_ids.into();
+        }
+        let Some(node_id) = self.remaining_nodes.pop_front() else {
+            // The last interruption may be that of a faulty node.
+            let (name, epoch, height) = (self.source.get_name(), tip.0, tip.1.next());
+            return Err(AuditError::MissingBlock { name, epoch, height }.into());
+        };
         self.pinned_node = Some(node_id);
         self.senders.clear();
-        Ok(self.source.pin_node(node_id).read_from(state))
+        // The window doubles after a turn of each node, so that the turns outlast any run of uncommitted blocks.
+        let factor = 2u32.saturating_pow((self.slow_turn_count / nodes.len()) as u32);
+        Ok(self.source.pin_node(node_id, INITIAL_RATE_WINDOW * factor).read_from(state))
     }
 }

@@ -28,4 +28,6 @@ pub use error::AuditError;
 pub use expectations::{Expectations, MAX_EXPECTED_CHECKPOINTS, MAX_EXPECTED_LEAVES};
 pub use report::{CopySummary, Finding, FindingKind, NodeDefect, Progress, Report, Totals};
 pub use resume::AuditCheckpoint;
-pub use source::{DirectorySource, NodeSource, Source, find_forked_nodes};
+pub use source::{
+    DirectorySource, ForkedNodes, NodeSource, Source, find_forked_nodes, wait_for_forked_nodes,
+};

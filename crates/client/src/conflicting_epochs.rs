@@ -4,7 +4,9 @@
 use bytes::Bytes;
 use nuvale_api::proto;
 use nuvale_types::encoding::decode;
-use nuvale_types::{Certificate, Committee, Epoch, EpochChain, EpochProof, NodeId, VerifyError};
+use nuvale_types::{
+    Certificate, Committee, Epoch, EpochChain, EpochProof, NodeId, VerifiedCertificate, VerifyError,
+};
 
 use crate::client::Node;
 use crate::{Client, Error, NodeError};
@@ -12,16 +14,19 @@ use crate::{Client, Error, NodeError};
 impl Client {
     /// The epochs that `node_id` proves, if one of them or its newest certificate is valid and
     /// contradicts the end of a known epoch. That shows a fork, or a recovery that dropped entries.
+    /// Also returns the contradicting certificate.
     pub async fn find_conflicting_epochs(
         &self,
         node_id: NodeId,
-    ) -> Result<Option<EpochChain>, Error> {
+    ) -> Result<Option<(EpochChain, VerifiedCertificate)>, Error> {
         self.retry_on_node(node_id, Node::find_conflicting_epochs).await
     }
 }
 
 impl Node {
-    async fn find_conflicting_epochs(mut self) -> Result<Option<EpochChain>, NodeError> {
+    async fn find_conflicting_epochs(
+        mut self,
+    ) -> Result<Option<(EpochChain, VerifiedCertificate)>, NodeError> {
         let known = self.client.cluster().get_epochs();
         let mut served =
             EpochChain::from_committee(Committee::clone(known.get_committee(Epoch(0))?));
@@ -52,18 +57,21 @@ impl Node {
                 let start = served.current().genesis_block();
                 let expected = known.get_committee(served.current().epoch());
                 if expected.is_ok_and(|committee| committee.genesis_block() != start) {
-                    return Ok(Some(served));
+                    let proof = served.proofs().last().expect("epoch 0 cannot conflict");
+                    let certificate =
+                        served.verify_certificate(Certificate::clone(&proof.certificate))?;
+                    return Ok(Some((served, certificate)));
                 }
             }
             if served.current().epoch() == epoch {
                 let certificate = self.read_unverified_certificate().await?;
-                let is_valid = served.verify_certificate(certificate.clone()).is_ok();
+                let verified = served.verify_certificate(certificate.clone()).ok();
                 let result = known.verify_certificate(certificate);
                 let is_outside = matches!(
                     result,
                     Err(VerifyError::InvalidEpochChange(_) | VerifyError::LostTail { .. })
                 );
-                return Ok((is_valid && is_outside).then_some(served));
+                return Ok(verified.filter(|_| is_outside).map(|verified| (served, verified)));
             }
         }
         Ok(None)

@@ -5,6 +5,7 @@ use nuvale_storage::{LogOffset, StorageError};
 
 use super::{Interruption, LedgerCopy};
 use crate::chunk::CommittedBlock;
+use crate::failover::Failover;
 use crate::{AuditError, Source};
 
 impl LedgerCopy {
@@ -33,7 +34,10 @@ impl LedgerCopy {
         }
         let items = match &source {
             Source::Directory(directory) => directory.read_from(LogOffset::START)?,
-            Source::Node(node) => node.clone().read_from(&next),
+            Source::Node(node) => {
+                self.failover.iter_mut().for_each(Failover::unpin_node);
+                node.clone().read_from(&next)
+            }
         };
         self.pipeline.restart(items, Replay::new(next.clone()))?;
         (self.replay, self.uncommitted_bytes) = (Replay::new(next), Default::default());

@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use directory::DirectorySource;
-pub use forked_nodes::find_forked_nodes;
+pub use forked_nodes::{ForkedNodes, find_forked_nodes, wait_for_forked_nodes};
+pub(crate) use node::INITIAL_RATE_WINDOW;
 pub use node::NodeSource;
 use nuvale_storage::{Damage, DamagedBlock, LogOffset, StoredBlock};
 use nuvale_types::{Certificate, NodeId, VerifyError};
@@ -17,7 +18,7 @@ use nuvale_types::{Certificate, NodeId, VerifyError};
 use self::committed_chain::LoggedCommit;
 use crate::failover::Failover;
 use crate::throttle::LengthProbe;
-use crate::{AuditCheckpoint, AuditError};
+use crate::{AuditCheckpoint, AuditError, Finding};
 
 #[derive(Clone)]
 pub enum Source {
@@ -65,6 +66,14 @@ impl Source {
                 Some(Failover::new(NodeSource::clone(source)))
             }
             Self::Node(_) | Self::Directory(_) => None,
+        }
+    }
+
+    /// The fork that the source's node has proved before the audit.
+    pub(crate) fn find_proved_fork(&self) -> Option<Finding> {
+        match self {
+            Self::Directory(_) => None,
+            Self::Node(source) => source.proved_fork.clone(),
         }
     }
 

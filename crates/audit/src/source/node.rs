@@ -4,24 +4,24 @@ use std::array;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use nuvale_client::{BlockPage, Client, ClientOptions, Cluster, Error as ClientError, Signer};
 use nuvale_execution::CommittedState;
 use nuvale_storage::{MAX_READ_BLOCKS, StoredBlock};
 use nuvale_types::{
     BlockRef, Epoch, EpochChain, Height, NodeId, Position, VerifiedCertificate, VerifiedEvidence,
+    VerifyError,
 };
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
+use super::forked_nodes::{ForkSide, find_conflicting_node};
 use super::{Content, Item, Items};
 use crate::pipeline::get_item_bytes;
 use crate::throttle::LengthProbe;
-use crate::{AuditCheckpoint, AuditError};
+use crate::{AuditCheckpoint, AuditError, Finding};
 
 /// A node that stands in for another may lag by a few blocks. It is asked this often.
 const MAX_PAGE_ATTEMPTS: usize = 30;
@@ -33,6 +33,11 @@ const MAX_PENDING_PAGES: usize = 8;
 const PAGE_BYTES: usize = 2 << 20;
 const TYPICAL_ENTRY_BYTES: u64 = 500;
 
+/// An audit of the cluster leaves a node that sends less, per second in which the audit waits for it.
+const MIN_BYTES_PER_SECOND: f64 = 16e6;
+/// The waiting time over which that rate is first measured.
+pub(crate) const INITIAL_RATE_WINDOW: Duration = Duration::from_secs(5);
+
 #[derive(Clone)]
 pub struct NodeSource {
     /// Each has its own connections, because one thread decrypts all that a connection receives.
@@ -41,6 +46,9 @@ pub struct NodeSource {
     options: ClientOptions,
     /// The audit ends here, however fast the ledger grows.
     target: VerifiedCertificate,
+    /// `None` if the audit is of one node's copy, at any rate.
+    rate_window: Option<Duration>,
+    pub(super) proved_fork: Option<Finding>,
     runtime: Handle,
 }
 
@@ -49,6 +57,7 @@ impl NodeSource {
     /// `options` to catch up. Sources share no state, so each can follow its own side of a fork.
     ///
     /// If a node proves a ledger that contradicts `epochs`, the source is that node with its own epochs.
+    /// Unless `options` pin that node, a ledger that one of their recoveries has dropped does not count.
     pub async fn connect(
         epochs: EpochChain,
         auditor_key: &Signer,
@@ -73,11 +82,40 @@ impl NodeSource {
         };
         match tokio::try_join!(search, connection) {
             Ok(((), source)) => source,
-            Err((node_id, epochs)) => {
-                let options = ClientOptions { pinned_node: Some(node_id), ..options };
-                Self::fetch_target(epochs, auditor_key, options, 0).await
+            Err(side) => {
+                let proved_fork = side.build_finding(&epochs);
+                Ok(Self::connect_to_side(side, proved_fork, auditor_key, &options).await)
             }
         }
+    }
+
+    /// The target is at least the certificate of `side`, whatever its node answers now.
+    pub(super) async fn connect_to_side(
+        ForkSide { node_id, epochs, certificate }: ForkSide,
+        proved_fork: Option<Finding>,
+        auditor_key: &Signer,
+        options: &ClientOptions,
+    ) -> Self {
+        let options = ClientOptions { pinned_node: Some(node_id), ..options.clone() };
+        let newest = Self::fetch_target(epochs.clone(), auditor_key, options.clone(), 0).await;
+        let min_size = certificate.checkpoint().size;
+        let newest = newest.ok().filter(|source| source.target.checkpoint().size >= min_size);
+        let source = newest.unwrap_or_else(|| {
+            let clients = build_clients(&Cluster::from_epochs(epochs), auditor_key, &options);
+            Self::new(clients, auditor_key, options, certificate)
+        });
+        Self { proved_fork, ..source }
+    }
+
+    fn new(
+        clients: [Client; MAX_PENDING_PAGES],
+        auditor_key: &Signer,
+        options: ClientOptions,
+        target: VerifiedCertificate,
+    ) -> Self {
+        let rate_window = options.pinned_node.is_none().then_some(INITIAL_RATE_WINDOW);
+        let (auditor_key, runtime) = (auditor_key.clone(), Handle::current());
+        Self { clients, auditor_key, options, target, rate_window, proved_fork: None, runtime }
     }
 
     async fn fetch_target(
@@ -103,8 +141,7 @@ impl NodeSource {
         }
         // The audit verifies each signature with the member keys of its epoch.
         client.fetch_skipped_epochs().await?;
-        let auditor_key = auditor_key.clone();
-        Ok(Self { target, clients, auditor_key, options, runtime: Handle::current() })
+        Ok(Self::new(clients, auditor_key, options, target))
     }
 
     pub(crate) fn is_pinned(&self) -> bool {
@@ -112,10 +149,10 @@ impl NodeSource {
     }
 
     /// The same prefix, from `node_id` alone.
-    pub(crate) fn pin_node(&self, node_id: NodeId) -> Self {
+    pub(crate) fn pin_node(&self, node_id: NodeId, rate_window: Duration) -> Self {
         let options = ClientOptions { pinned_node: Some(node_id), ..self.options.clone() };
         let clients = build_clients(self.clients[0].cluster(), &self.auditor_key, &options);
-        Self { clients, options, ..self.clone() }
+        Self { clients, options, rate_window: Some(rate_window), ..self.clone() }
     }
 
     pub(crate) fn get_epochs(&self) -> Arc<EpochChain> {
@@ -135,7 +172,7 @@ impl NodeSource {
         Ok(())
     }
 
-    pub(super) fn get_name(&self) -> String {
+    pub(crate) fn get_name(&self) -> String {
         self.options
             .pinned_node
             .map_or_else(|| "the cluster".into(), |node_id| format!("node {node_id}"))
@@ -204,32 +241,6 @@ impl NodeSource {
     }
 }
 
-/// Asks the pinned node, or else the voters until a quorum has no conflict.
-async fn find_conflicting_node(
-    epochs: &EpochChain,
-    auditor_key: &Signer,
-    options: &ClientOptions,
-) -> Option<(NodeId, EpochChain)> {
-    epochs.proofs().first()?;
-    let cluster = Cluster::from_epochs(epochs.clone());
-    let (client, committee) =
-        (&Client::new(cluster, auditor_key.clone(), options.clone()), epochs.current());
-    let node_ids = match options.pinned_node {
-        Some(node_id) => vec![node_id],
-        None => committee.configuration().nodes.iter().map(|node| node.id).collect(),
-    };
-    let send_request = async |node_id| (node_id, client.find_conflicting_epochs(node_id).await);
-    let mut requests: FuturesUnordered<_> = node_ids.into_iter().map(send_request).collect();
-    let mut agreeing_count = 0;
-    while agreeing_count < committee.quorums().quorum {
-        match requests.next().await? {
-            (node_id, Ok(Some(served))) => return Some((node_id, served)),
-            (_, result) => agreeing_count += usize::from(result.is_ok()),
-        }
-    }
-    None
-}
-
 fn build_clients(
     cluster: &Cluster,
     key: &Signer,
@@ -258,6 +269,9 @@ struct BlockReader {
     client_index: usize,
     pending_pages: VecDeque<PendingPage>,
     items: VecDeque<Item>,
+    /// Both count from the start of the source's `rate_window`.
+    wait_duration: Duration,
+    received_bytes: usize,
 }
 
 impl BlockReader {
@@ -271,6 +285,8 @@ impl BlockReader {
             client_index: 0,
             pending_pages,
             items,
+            wait_duration: Duration::ZERO,
+            received_bytes: 0,
         }
     }
 
@@ -294,15 +310,35 @@ impl BlockReader {
         }
     }
 
+    fn check_rate(&mut self) -> Result<(), AuditError> {
+        if self.source.rate_window.is_some_and(|window| self.wait_duration >= window) {
+            let seconds = std::mem::take(&mut self.wait_duration).as_secs_f64();
+            if (std::mem::take(&mut self.received_bytes) as f64) < MIN_BYTES_PER_SECOND * seconds {
+                return Err(AuditError::SlowNode { name: self.source.get_name() });
+            }
+        }
+        Ok(())
+    }
+
     fn read_page(&mut self) -> Result<(), AuditError> {
+        self.check_rate()?;
         self.request_pages();
         let Some(mut pending) = self.pending_pages.pop_front() else {
             self.end_epoch(&self.source.target.clone(), None);
             return Ok(());
         };
+        let start = Instant::now();
         let page = self.source.runtime.block_on(&mut pending.task).expect("a request panicked")?;
+        self.wait_duration += start.elapsed();
         let remaining = pending.heights.start + page.blocks.len() as u64..pending.heights.end;
-        for (block, batches) in page.blocks {
+        for ((block, batches), height) in page.blocks.into_iter().zip(pending.heights.clone()) {
+            // A replay ignores repeated blocks, and an ended epoch has no known last height.
+            if (block.header.epoch, block.header.height) != (self.epoch, Height(height)) {
+                let error =
+                    VerifyError::InvalidBlock("its epoch or height is not the requested one");
+                self.push_item(0, Content::Malformed(error), Some(page.node_id));
+                return Ok(());
+            }
             self.push_item(
                 block.header.checkpoint.size,
                 Content::Block(StoredBlock { block, batches }),
@@ -314,6 +350,7 @@ impl BlockReader {
             self.push_item(size, Content::Certificate(certificate), Some(page.node_id));
         }
         let page_bytes: usize = self.items.iter().map(get_item_bytes).sum();
+        self.received_bytes += page_bytes;
         let block_count = (self.items.len() * PAGE_BYTES / page_bytes.max(1)) as u64;
         self.blocks_per_page = block_count.clamp(1, MAX_READ_BLOCKS.min(2 * self.blocks_per_page));
         match page.certificate {

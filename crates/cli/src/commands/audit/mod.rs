@@ -9,7 +9,7 @@ use std::io::{ErrorKind, Write};
 use std::num::NonZero;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Context;
 use futures::future::{join_all, try_join_all};
@@ -17,7 +17,7 @@ use nuvale_api::epoch_file::get_epoch_file;
 use nuvale_api::files::replace_file;
 use nuvale_audit::{
     Audit, AuditCheckpoint, AuditError, CopySummary, DirectorySource, NodeSource, Report, Source,
-    find_forked_nodes,
+    find_forked_nodes, wait_for_forked_nodes,
 };
 use nuvale_client::{ClientOptions, Cluster, TimeBound, TimeRange, format_evidence_line};
 use nuvale_storage::{ArchiveError, ArchiveFault, StorageError};
@@ -196,25 +196,18 @@ impl Arguments {
         let options =
             ClientOptions { pinned_node, timeout: self.timeout.duration, ..Default::default() };
         let epochs = self.cluster.load_epochs()?;
-        let connect = |pinned_node, min_size| {
-            let options = ClientOptions { pinned_node, ..options.clone() };
-            NodeSource::connect(epochs.clone(), &key, options, min_size)
-        };
         let search_options = ClientOptions { timeout: options.timeout / 4, ..options.clone() };
-        let search_after = async |delay| {
-            tokio::time::sleep(delay).await;
-            find_forked_nodes(&epochs, &key, search_options.clone()).await
-        };
-        let node_ids = tokio::select! {
-            source = connect(pinned_node, min_size) => match source {
+        let repeated_search = wait_for_forked_nodes(&epochs, &key, search_options.clone());
+        let nodes = tokio::select! {
+            source = NodeSource::connect(epochs.clone(), &key, options.clone(), min_size) => match source {
                 Err(error @ nuvale_client::Error::Fork(_)) if pinned_node.is_none() => {
-                    search_after(Duration::ZERO).await.ok_or(error)?
+                    find_forked_nodes(&epochs, &key, search_options).await.ok_or(error)?
                 }
                 source => return Ok(vec![source?]),
             },
-            Some(node_ids) = search_after(options.timeout / 2), if pinned_node.is_none() => node_ids,
+            nodes = repeated_search, if pinned_node.is_none() => nodes,
         };
-        Ok(try_join_all(node_ids.map(|node_id| connect(Some(node_id), 0))).await?)
+        Ok(nodes.connect_nodes(&key, &options).await)
     }
 }
 
@@ -261,6 +254,7 @@ fn classify_error(error: impl Into<AuditError>) -> anyhow::Error {
         },
         AuditError::Client(error) => error.into(),
         AuditError::MissingBlock { .. }
+        | AuditError::SlowNode { .. }
         | AuditError::MissingAttachments { .. }
         | AuditError::MissingSegments { .. }
         | AuditError::MissingEntries { .. }

@@ -89,6 +89,10 @@ pub enum Behavior {
     ShortenAndPostdatePages(u64),
     /// Leaves out the second block of the ledger.
     OmitBlock,
+    /// Answers each request for blocks with the first block.
+    RepeatFirstBlock,
+    /// Sends one block per page, after 100 ms.
+    TrickleBlocks,
     /// Claims that every stream is empty.
     HideStreams,
     /// Answers a request for a stream's last entry with a head at this sequence number.

@@ -430,6 +430,15 @@ impl Ledger for MockService {
         let behavior = self.get_behavior();
         request.from_height +=
             u64::from(matches!(behavior, Behavior::OmitBlock) && request.from_height == 2);
+        match behavior {
+            Behavior::RepeatFirstBlock => (request.from_height, request.max_block_count) = (1, 1),
+            Behavior::TrickleBlocks => {
+                request.max_block_count = 1;
+                self.0.short_page_count.fetch_add(1, Ordering::Relaxed);
+                sleep(Duration::from_millis(100)).await;
+            }
+            _ => {}
+        }
         let mut response = self.get_ledger()?.lock().read_blocks(request);
         if let Behavior::Corrupt = behavior {
             let batches = response.blocks.iter_mut().flat_map(|block| &mut block.batches);
