@@ -8,7 +8,7 @@
 | The read-back of a vote is not repeated after an archive's outage | From reading, true. It needs a log of 0.3.0 or earlier whose last vote is archived. The node warns, and reports again after a vote or a restart |
 | Validating an uncommitted chain is quadratic | From reading, true. It costs time, and no limit refuses the chain |
 | Short comparisons of evidence have no total limit | From reading, refuted: each has at most 16 steps, and a request takes a bounded number of statements per peer |
-| A signer fills its quota, or a vote's height is in an unreachable archive | Reproduced in `known_issue_an_exhausted_quota_delays_no_evidence` and `a_vote_beyond_the_quota_is_kept_during_an_archive_outage`. The first only delays evidence. With both, the store drops a vote at an archived height. Reserving those slots would allow a statement per view and height. Keeping the vote in its pending search fails, because another view's vote replaces it. A local table of each view's first height would do. None of these was built |
+| A signer fills its quota, or a vote's height is in an unreachable archive | Reproduced in `an_exhausted_quota_delays_no_evidence` and `a_vote_beyond_the_quota_is_kept_during_an_archive_outage`. The first only delays evidence. With both, the store drops a vote at an archived height. Reserving those slots would allow a statement per view and height. Keeping the vote in its pending search fails, because another view's vote replaces it. A local table of each view's first height would do. None of these was built |
 | Two votes over 1,024 heights apart | Reproduced in `votes_that_are_over_1024_heights_apart_become_evidence`. A longer proof needs a new version of the evidence format in every verifier. Not built |
 | An old counter beside a current log | Reproduced in `known_issue_a_node_with_an_old_counter_and_a_current_log_is_not_named`. Logging each requested vote changes the log's format and the rules for a start. Not built |
 | A slow leader stays while at most `f` followers have writers | Reproduced by an independent model tester, and in `known_issue_a_slow_leader_is_replaced_with_one_writer`. Appends take 63 ms, and none fails. Idle nodes could send test batches after a peer's timeout, but one faulty node could then keep an idle ledger writing |
@@ -41,7 +41,7 @@ Each is one run on a shared machine with 32 cores and a load average of about 10
 | Commits collapse at 850,000/s | The same, with 2.8 of 6.0 million appends failed and 288 MB. More appends committed than at the lower rate |
 | A late stall while archiving to MinIO | Not reproduced at 10,000/s, with 1.2 GB archived. No append failed, and the longest took 162 ms |
 | A leader that sends 10 ms late stays | It handed its view over by itself. No append failed, and the longest took 141 ms. Its writers were not removed first, so that case stays untested |
-| Nodes stay ready while the statement store hangs | True for 90 s on all of four nodes, at 200 appends/s. Appends continued, and each node grew by 35 MB. A leader that equivocated meanwhile was named on all nodes, but only after the hang. A restart before that loses the statements, which is a known issue: `known_issue_a_first_vote_survives_a_restart_on_a_full_disk` |
+| Nodes stay ready while the statement store hangs | True for 90 s on all of four nodes, at 200 appends/s. Appends continued, and each node grew by 35 MB. A leader that equivocated meanwhile was named on all nodes, but only after the hang. A restart before that [lost the statements](bugs/bug-full-disk-loses-received-votes.md) |
 | A node stays disconnected if all its peers were replaced and it has no epochs file | True for 30 s, and it reports that. It became ready with the file, which the manual requires in this case. It knows no address or key of its new peers |
 
 One lead was only read. A peer that has sent an invalid page is not asked again, so it never refuses a lost block, and the copy stays incomplete until the node restarts (J7).

@@ -1,15 +1,26 @@
-# A signer that fills its quota delays the evidence against it
+# A signer that fills its quota delayed the evidence against it
 
 **Found by:** the developers, from reading.
 
-**How it showed:** In the simulator, evidence for a pair that two nodes received is late. In a test with an unreachable archive too, the store drops a vote at an archived height.
+**How it showed:** In the simulator, evidence for a pair that two nodes received came a minute or two late.
 
-**Cause:** Nodes share statements in order. Archived heights count as not reached while the node cannot read their view.
+**Cause:** Nodes share statements in order, one page of 1,024 per round trip and store interval. A quota of 262,144 came first.
 
-**Fix:** None.
+**Fix:** The store indexes the records in reached slots. While a peer lags by more than a page, half of each page has those. They repeat the cursor of
+their predecessor in the page, so the format and the acknowledgements are unchanged, and release 0.8.0 stores them too.
 
-**Failed attempts:** None was built. Reserving those slots would allow a statement per view and height. A vote in a pending search is replaced by another view's.
+**Options, compared on paper:**
 
-**Cost:** Not measured.
+| Option | Why not |
+|---|---|
+| Separate pages for urgent records | An acknowledgement does not name its page, so the pages in flight would grow until the peer pauses the sender |
+| The newest records first | 512 further votes behind the real one would send it back behind the whole quota |
+| Larger or more frequent pages | Divides the delay by a constant |
 
-**Test:** `known_issue_an_exhausted_quota_delays_no_evidence` and `a_vote_beyond_the_quota_is_kept_during_an_archive_outage` are expected to fail.
+**What remains:** Padding in reached slots, which is one statement per height of a view, still delays later ones by one page per 512. Two nodes cannot
+find a common slot in two sets without exchanging data in proportion to them, but pages are much slower than the link. A statement for an unreached slot waits in order.
+
+**Cost:** One row and up to two header reads per uncommitted statement. A lagging peer gets priority records twice.
+
+**Tests:** `an_exhausted_quota_delays_no_evidence`, `reached_slots_overtake_the_padding_in_a_shared_list` and `a_repeated_page_with_priority_records_pauses_no_peer`.
+`known_issue_padding_in_reached_slots_delays_no_evidence` is expected to fail.

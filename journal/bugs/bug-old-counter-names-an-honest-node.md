@@ -24,7 +24,7 @@ Neither option covers the last second before a crash. The store can also be dela
 **Wrong guess.** The first test only waited 1.3 s before the crash, and passed without the fix: the node had reported to its peers meanwhile. It is now cut off.
 
 **Tests.** `a_node_with_an_old_counter_and_a_current_log_is_not_named` fails without the stored statements. `RollbackScope` in the model has 630,216 states, and each of its five
-mutations fails. `assumption_a_counter_rollback_directly_after_a_crash_names_no_node` is expected to fail.
+mutations fails. `known_issue_a_counter_rollback_directly_after_a_crash_names_no_node` is expected to fail.
 
 **A log that lacks an epoch.** A wipe keeps the store, so its statement can be of a later epoch than the log. It first replaced all that peers showed of the log's epoch.
 Keeping both was not enough: the store has one statement per kind, so the later one had also replaced the store's own of that epoch, and was itself never compared.

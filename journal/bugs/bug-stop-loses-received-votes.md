@@ -64,3 +64,5 @@ But that list is kept forever, and a store takes up to two samples per signer an
 Sharing only a window's first vote would miss a fork above it, so a fix needs a second, replaceable list. No design covers a store that is lost before its node has sent anything.
 
 The list has since got [replaceable entries](../evidence.md#one-vote-per-view-replaces-the-samples), and that test passes. The two tests of a recipient's crash now start with `assumption_`.
+
+[An invalid vote](bug-invalid-vote-displaces-a-valid-one.md) and [a full disk](bug-full-disk-loses-received-votes.md) were fixed later.

@@ -107,6 +107,13 @@ impl Inbox {
         self.queues.entry(source).or_default()
     }
 
+    /// The statements of each source, oldest first.
+    pub fn iter_queues(
+        &self,
+    ) -> impl Iterator<Item = impl DoubleEndedIterator<Item = &ReceivedStatement>> {
+        self.queues.values().map(|queue| queue.statements.iter().map(|(received, _)| received))
+    }
+
     pub fn get_peak_weight(&self, source: Source) -> usize {
         self.queues.get(&source).map_or(0, |queue| queue.peak_weight)
     }

@@ -12,6 +12,7 @@ mod inbox;
 mod newest;
 mod received;
 mod record;
+mod relay;
 mod sharing;
 mod statement_store;
 #[cfg(test)]
@@ -31,6 +32,7 @@ use self::newest::NewestStatements;
 use self::received::ReceivedStatement;
 pub use self::record::StatementRecord;
 use self::record::{Extractor, StatementKind, find_certificate, get_kind};
+use self::relay::{RELAY_CURSOR, Relay};
 use self::sharing::{MAX_PAGE_WEIGHT, Progress, Sharing, is_page_urgent};
 pub use self::sharing::{ShareCursor, SharedRecord, StatementPage};
 pub use self::statement_store::{
@@ -45,12 +47,14 @@ const STORE_INTERVAL: Duration = Duration::from_millis(200);
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// Without a commit for that long, each request is a round with this many peers.
 const IDLE_ROUND_PEER_COUNT: usize = 2;
-/// How often the queues are compacted while the store does not respond.
+/// How often the queues are relayed and compacted while the store does not respond.
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(1);
 /// The least time between two writes that one peer's votes bring forward.
 const EXPEDITE_INTERVAL: Duration = Duration::from_secs(1);
 /// A peer with this many queued pages is paused. An honest one waits for the answer to each.
 const MAX_QUEUED_PAGES: usize = 8;
+/// Per peer and store request, how many votes are verified because their slot has another. An honest peer sends none.
+const MAX_CHECKED_VOTES: usize = 8;
 
 #[derive(Clone, Debug)]
 pub(crate) enum WitnessEvent {
@@ -72,6 +76,7 @@ pub(crate) struct Witness {
     last_certificates: BTreeMap<NodeId, Arc<Certificate>>,
     newest: NewestStatements,
     sharing: Sharing,
+    relay: Relay,
     /// No queue is empty. Each store request takes the first page of each.
     received_pages: BTreeMap<NodeId, VecDeque<StatementPage>>,
     is_store_busy: bool,
@@ -83,8 +88,8 @@ pub(crate) struct Witness {
     stored_until: Timestamp,
     /// ...and its value after the request in flight.
     requested_until: Timestamp,
-    /// The peers whose apparent conflict was verified since the last request. The store finds the others.
-    checked_peers: BTreeSet<NodeId>,
+    /// How many of each peer's votes were checked since the last request. The store finds the other conflicts.
+    checked_vote_counts: BTreeMap<NodeId, usize>,
     /// When each peer's queue may be expedited again.
     next_expedite_times: BTreeMap<NodeId, Timestamp>,
     /// Whether the next request skips `STORE_INTERVAL`.
@@ -116,6 +121,7 @@ impl Witness {
             last_certificates: BTreeMap::new(),
             newest: NewestStatements::default(),
             sharing: Sharing::new(),
+            relay: Relay::default(),
             received_pages: BTreeMap::new(),
             is_store_busy: false,
             next_search_at: None,
@@ -123,7 +129,7 @@ impl Witness {
             is_shutting_down: false,
             stored_until: Timestamp::ZERO,
             requested_until: Timestamp::ZERO,
-            checked_peers: BTreeSet::new(),
+            checked_vote_counts: BTreeMap::new(),
             next_expedite_times: BTreeMap::new(),
             is_expedited: false,
             highest_logged: (Epoch(0), Height(0)),
@@ -179,6 +185,11 @@ impl Witness {
             Message::Statements(page) => {
                 let weight = page.records.iter().map(|shared| shared.record.get_weight()).sum();
                 VerifyError::check_limit("the page's weight", weight, MAX_PAGE_WEIGHT)?;
+                if page.start == RELAY_CURSOR {
+                    let records = page.records.iter().map(|shared| shared.record.clone());
+                    self.queue_records(now, sender, records);
+                    return Ok(());
+                }
                 let page_count = self.count_queued_pages(sender) + 1;
                 VerifyError::check_limit("the queued page count", page_count, MAX_QUEUED_PAGES)?;
                 let queue = self.received_pages.entry(sender).or_default();
@@ -186,9 +197,22 @@ impl Witness {
                 queue.push_back(page.clone());
             }
             Message::HaveStatements(cursor) => self.sharing.handle_cursor(sender, *cursor),
-            _ => self.queue_statements(now, sender, envelope, epochs),
+            _ => self.queue_statements(now, sender, envelope, epochs)?,
         }
         Ok(())
+    }
+
+    fn queue_records(
+        &mut self,
+        now: Timestamp,
+        sender: NodeId,
+        records: impl IntoIterator<Item = StatementRecord>,
+    ) {
+        let queue = self.inbox.get_queue(Source::Peer(sender));
+        for record in records {
+            let received = ReceivedStatement { record, is_committed: false, is_verified: false };
+            queue.push_statement(received, now);
+        }
     }
 
     fn queue_statements(
@@ -197,20 +221,35 @@ impl Witness {
         sender: NodeId,
         Envelope { epoch, message }: &Envelope,
         epochs: &EpochChain,
-    ) {
+    ) -> Result<(), VerifyError> {
         let is_current = *epoch == epochs.current().epoch();
         let max_height = Height(self.get_logged_height().0 + MAX_PIPELINE_LEAD);
         let max_reached = (self.progress.view.next(), max_height);
         let queue = self.inbox.get_queue(Source::Peer(sender));
-        let mut conflict = None;
+        let proof = self.proofs.get(&(*epoch, sender, EvidenceKind::ConflictingVotes));
+        let is_proven = proof.is_some_and(|proof| !proof.has_omitted_headers());
+        let checked_count = self.checked_vote_counts.entry(sender).or_default();
+        let (mut conflict, mut has_unchecked_vote) = (None, false);
         let accept_record = |record: StatementRecord| {
             if is_current && record.signed.node_id == sender {
-                if conflict.is_none()
-                    && let Some(other) = self.newest.find_conflict(record.epoch, &record.signed)
-                {
-                    conflict = Evidence::from_statements(*epoch, other, record.signed, Vec::new());
+                let (signed, committee) = (record.signed, epochs.current());
+                let others = self.newest.list_other_votes(*epoch, &signed);
+                if others.is_empty() || is_proven || conflict.is_some() {
+                    self.newest.record_claimed(*epoch, signed, max_reached);
+                } else if *checked_count == MAX_CHECKED_VOTES {
+                    has_unchecked_vote = true;
+                } else {
+                    *checked_count += 1;
+                    // Only a valid vote replaces another, which may be half of a proof.
+                    if signed.verify(committee).is_ok() {
+                        conflict = others.into_iter().find_map(|other| {
+                            let evidence =
+                                Evidence::from_statements(*epoch, other, signed, Vec::new())?;
+                            evidence.verify(committee).ok()
+                        });
+                        self.newest.record_claimed(*epoch, signed, max_reached);
+                    }
                 }
-                self.newest.record_claimed(record.epoch, record.signed, max_reached);
             }
             let received = ReceivedStatement { record, is_committed: false, is_verified: false };
             queue.push_statement(received, now);
@@ -225,13 +264,17 @@ impl Witness {
             extractor.extract_from_certificate(certificate);
         }
         // This evidence is durable before the message has any other effect.
-        if let Some((evidence, committee)) = conflict.zip(committee)
-            && self.is_evidence_needed(&evidence)
-            && self.checked_peers.insert(sender)
-            && let Ok(evidence) = evidence.verify(committee)
-        {
-            self.keep_evidence(evidence);
+        conflict.into_iter().for_each(|evidence| self.keep_evidence(evidence));
+        if !has_unchecked_vote {
+            return Ok(());
         }
+        // The message has no effect but on the store, so a crash before that write equals its loss in transit.
+        self.expedite_peer(now, sender);
+        VerifyError::check_limit(
+            "the count of votes in occupied slots",
+            MAX_CHECKED_VOTES + 1,
+            MAX_CHECKED_VOTES,
+        )
     }
 
     /// `peer` has voted against a block in the log, so its queue may hold both halves of a proof. They
@@ -321,6 +364,7 @@ impl Witness {
     pub fn handle_connection(&mut self, peer: NodeId, is_connected: bool) {
         if is_connected {
             self.sharing.add_peer(peer);
+            self.relay.record_new_peer();
             self.send_all_evidence(peer);
         } else {
             self.sharing.remove_peer(peer);
@@ -331,6 +375,7 @@ impl Witness {
         (self.is_store_busy, self.next_step_at) = (false, now + STORE_INTERVAL);
         self.stored_until = self.requested_until;
         self.sharing.end = response.shared_end;
+        self.relay = Relay::default();
         self.next_search_at = response.search_delay.map(|delay| now + delay);
         if response.is_store_reset {
             // A connected peer sends no page while its cursor for this node is at its list's end.
@@ -350,7 +395,8 @@ impl Witness {
         found.into_iter().for_each(|evidence| self.keep_evidence(evidence));
         for (peer, message) in response.messages {
             if matches!(message, Message::Statements(_)) {
-                self.sharing.record_sent_page(peer, now);
+                let priority_count = response.priority_counts.get(&peer).copied().unwrap_or(0);
+                self.sharing.record_sent_page(peer, now, priority_count);
             }
             self.send_message(peer, message);
         }
@@ -384,6 +430,11 @@ impl Witness {
         }
         if self.is_store_busy {
             self.next_step_at = now + COMPACTION_INTERVAL;
+            let received_pages = self.received_pages.values().flatten();
+            for page in self.relay.build_pages(&self.inbox, received_pages, epochs, progress) {
+                let message = Message::Statements(page);
+                self.events.push_back(WitnessEvent::Send(Recipients::All, message));
+            }
             return self.inbox.compact_queues(epochs);
         }
         (self.next_step_at, self.is_expedited) = (now + STORE_INTERVAL, false);
@@ -454,6 +505,8 @@ impl Witness {
                 }
             }
         }
+        let statements = Arc::new(statements);
+        self.relay = Relay::new(statements.clone(), pages.clone());
         self.events.push_back(WitnessEvent::StoreStatements(StoreRequest {
             epochs: epochs.clone(),
             progress: context.progress,
@@ -463,11 +516,12 @@ impl Witness {
             pages,
             committed_records,
             ready_peers,
+            priority_counts: self.sharing.list_priority_counts(),
             round_peer_count,
             shared_end: self.sharing.end,
             own_statements: std::mem::take(&mut self.own_statements).into_values().collect(),
         }));
-        self.checked_peers.clear();
+        self.checked_vote_counts.clear();
     }
 
     fn handle_evidence(
@@ -482,12 +536,12 @@ impl Witness {
             Ok(_) if !self.is_evidence_needed(evidence) => {}
             // The store checks the two statements against the log, once it can read both heights.
             Ok(_) if evidence.has_omitted_headers() => {
-                for signed in [evidence.second, evidence.first] {
-                    let record = StatementRecord { epoch, signed, headers: Vec::new() };
-                    let received =
-                        ReceivedStatement { record, is_committed: false, is_verified: false };
-                    self.inbox.get_queue(Source::Peer(sender)).push_statement(received, now);
-                }
+                let build_record = |signed| StatementRecord { epoch, signed, headers: Vec::new() };
+                self.queue_records(
+                    now,
+                    sender,
+                    [evidence.second, evidence.first].map(build_record),
+                );
             }
             Ok(committee) => self.keep_evidence(evidence.clone().verify(committee)?),
             Err(_) => {
@@ -523,8 +577,9 @@ impl Witness {
             return;
         }
         tracing::warn!(node_id = %evidence.node_id, kind = ?evidence.kind, "found evidence of a broken enclave");
-        self.events.push_back(WitnessEvent::StoreEvidence(evidence.clone()));
+        // The write blocks the driver while the disk is full or hung, so the peers come first.
         self.events.push_back(WitnessEvent::Send(Recipients::All, build_message(&evidence)));
+        self.events.push_back(WitnessEvent::StoreEvidence(evidence.clone()));
         self.proofs.insert(get_proof_key(&evidence), evidence);
     }
 

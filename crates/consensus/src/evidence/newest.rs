@@ -95,15 +95,18 @@ impl NewestStatements {
         }
     }
 
-    /// Another vote in the slot of the vote `signed`, among the signer's recent ones. Either may be invalid.
-    pub fn find_conflict(&self, epoch: Epoch, signed: &SignedStatement) -> Option<SignedStatement> {
-        let kind = Some(get_kind(&signed.statement)).filter(|kind| *kind == StatementKind::Vote)?;
+    /// The signer's recent votes in the slot of `signed`, if that is a vote, which differ from it in the
+    /// block or the signature. Any of them may be invalid.
+    pub fn list_other_votes(&self, epoch: Epoch, signed: &SignedStatement) -> Vec<SignedStatement> {
+        let (kind, slot) = (get_kind(&signed.statement), get_slot(&signed.statement));
+        if kind != StatementKind::Vote {
+            return Vec::new();
+        }
         let highest = self.verified.find_statement(epoch, (signed.node_id, kind));
         let recent = (self.recent_votes.get(&signed.node_id).into_iter())
-            .flat_map(|votes| votes.iter_slot(epoch, get_slot(&signed.statement)));
-        highest.into_iter().chain(recent).find(|SignedStatement { statement, .. }| {
-            get_slot(statement) == get_slot(&signed.statement) && *statement != signed.statement
-        })
+            .flat_map(|votes| votes.iter_slot(epoch, slot));
+        let votes = highest.into_iter().chain(recent);
+        votes.filter(|other| get_slot(&other.statement) == slot && other != signed).collect()
     }
 
     /// The signer's highest valid statement of each kind in the committee's epoch.

@@ -35,7 +35,7 @@ impl ShareCursor {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SharedRecord {
-    /// The prefix that ends with this record.
+    /// The prefix that ends with this record. A priority record repeats that of its predecessor in the page.
     pub cursor: ShareCursor,
     pub record: StatementRecord,
     /// The sender's claim. It only delays the record, until the recipient has reached that height.
@@ -91,6 +91,10 @@ struct PeerProgress {
     cursor: Option<ShareCursor>,
     sent_at: Timestamp,
     is_page_unanswered: bool,
+    /// The peer has the priority records up to this record count, also those beyond `cursor`...
+    priority_count: u64,
+    /// ...and up to this one once it acknowledges the unanswered page.
+    sent_priority_count: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -107,7 +111,13 @@ impl Sharing {
 
     pub fn add_peer(&mut self, peer: NodeId) {
         let cursor = Some(self.end).filter(|end| *end == ShareCursor::START);
-        let progress = PeerProgress { cursor, sent_at: Timestamp::ZERO, is_page_unanswered: false };
+        let progress = PeerProgress {
+            cursor,
+            sent_at: Timestamp::ZERO,
+            is_page_unanswered: false,
+            priority_count: 0,
+            sent_priority_count: 0,
+        };
         self.peers.insert(peer, progress);
     }
 
@@ -118,14 +128,25 @@ impl Sharing {
     /// A peer that made no progress gets the page again only after `PAGE_RETRY_INTERVAL`.
     pub fn handle_cursor(&mut self, peer: NodeId, cursor: ShareCursor) {
         if let Some(progress) = self.peers.get_mut(&peer) {
-            progress.is_page_unanswered &= progress.cursor.replace(cursor) == Some(cursor);
+            if progress.cursor.replace(cursor) != Some(cursor) {
+                progress.is_page_unanswered = false;
+                progress.priority_count = progress.sent_priority_count;
+            }
         }
     }
 
-    pub fn record_sent_page(&mut self, peer: NodeId, now: Timestamp) {
+    pub fn record_sent_page(&mut self, peer: NodeId, now: Timestamp, priority_count: u64) {
         if let Some(progress) = self.peers.get_mut(&peer) {
+            // A repeated page may have grown, and the answer may be that to its first version.
+            if !progress.is_page_unanswered {
+                progress.sent_priority_count = priority_count;
+            }
             (progress.sent_at, progress.is_page_unanswered) = (now, true);
         }
+    }
+
+    pub fn list_priority_counts(&self) -> BTreeMap<NodeId, u64> {
+        self.peers.iter().map(|(peer, progress)| (*peer, progress.priority_count)).collect()
     }
 
     /// The peers that may be sent a page, those that have waited longest first. Among equals, each node

@@ -1,6 +1,7 @@
 //! The witness and its store, on a chain of headers and without a replica.
 
 mod committed;
+mod delays;
 
 use nuvale_types::fixtures::{build_committee, sign_statement};
 use nuvale_types::{
@@ -132,6 +133,14 @@ impl Node {
         self.receive_signed_vote(SIGNER_ID, block, signature);
     }
 
+    fn try_receive_vote(&mut self, block: BlockId, is_valid: bool) -> Result<(), VerifyError> {
+        let signed = self.sign_statement(Statement::Vote(block));
+        let signature = if is_valid { signed.signature } else { INVALID_SIGNATURE };
+        let vote = Vote { block, signature, proposal_signature: Signature::ZERO };
+        let envelope = Envelope { epoch: Epoch(0), message: Message::Votes(vec![vote]) };
+        self.witness.handle_message(self.now, SIGNER_ID, &envelope, &self.epochs)
+    }
+
     fn receive_report(&mut self, view: u64, last_vote: BlockId) {
         let signed =
             self.sign_statement(Statement::Report { view: View(view), last_vote: Some(last_vote) });
@@ -171,6 +180,17 @@ impl Node {
             }
         }
         has_requested
+    }
+
+    /// Whether the next events send evidence and then write it, which blocks while the disk is full.
+    fn has_immediate_evidence(&mut self) -> bool {
+        matches!(
+            [self.witness.poll_event(), self.witness.poll_event()],
+            [
+                Some(WitnessEvent::Send(Recipients::All, Message::Evidence(_))),
+                Some(WitnessEvent::StoreEvidence(_))
+            ]
+        )
     }
 
     fn commit_block(&mut self, block: &Arc<Block>) {
@@ -406,7 +426,8 @@ fn a_flood_pauses_its_sender_alone_and_displaces_no_statement() {
     votes
         .push(Vote { signature: node.sign_statement(Statement::Vote(block)).signature, ..invalid });
     node.receive_vote(node.get_committed_id(5));
-    node.receive_message(SIGNER_ID, Message::Votes(votes));
+    let envelope = Envelope { epoch: Epoch(0), message: Message::Votes(votes) };
+    assert!(node.witness.handle_message(node.now, SIGNER_ID, &envelope, &node.epochs).is_err());
     assert!(node.witness.is_peer_paused(SIGNER_ID));
     let envelope = Envelope { epoch: Epoch(0), message: Message::Votes(vec![invalid]) };
     assert!(node.witness.handle_message(node.now, SIGNER_ID, &envelope, &node.epochs).is_err());
@@ -561,7 +582,8 @@ fn a_node_that_is_behind_shares_none_of_the_votes_ahead_of_it() {
         node.receive_signed_vote(signer_id, block, signed.signature);
     }
     for _ in 0..FULL_QUEUE_WEIGHT / 4 {
-        node.receive_signed_vote(SIGNER_ID, block, INVALID_SIGNATURE);
+        // A refused vote is queued too.
+        node.try_receive_vote(block, false).ok();
     }
     node.receive_vote(later_blocks[0].header.compute_id());
     node.store_statements();
@@ -759,7 +781,8 @@ fn late_headers_neither_lengthen_a_request_nor_lose_a_comparison() {
             epochs: node.epochs.clone(),
             progress,
             logged_height: Height(0),
-            statements: Vec::new(),
+            statements: Arc::default(),
+            priority_counts: BTreeMap::new(),
             pages: [(SIGNER_ID, page)].into(),
             ready_peers: Vec::new(),
             shared_end: ShareCursor::START,
@@ -777,7 +800,7 @@ fn a_second_vote_in_the_newest_slot_is_evidence_without_the_store() {
     let mut node = Node::new(5);
     node.receive_vote(node.get_committed_id(5));
     node.receive_vote(invent_block(1, 5));
-    assert!(matches!(node.witness.poll_event(), Some(WitnessEvent::StoreEvidence(_))));
+    assert!(node.has_immediate_evidence());
     node.restart();
     node.receive_vote(node.get_committed_id(5));
     node.receive_signed_vote(SIGNER_ID, invent_block(1, 5), INVALID_SIGNATURE);
@@ -790,7 +813,7 @@ fn a_second_vote_in_a_lower_slot_is_evidence_without_the_store() {
     [invent_block(1, 20), node.get_committed_id(3), invent_block(1, 3)]
         .into_iter()
         .for_each(|block| node.receive_vote(block));
-    assert!(matches!(node.witness.poll_event(), Some(WitnessEvent::StoreEvidence(_))));
+    assert!(node.has_immediate_evidence());
 }
 
 #[test]
@@ -808,7 +831,7 @@ fn padding_with_higher_slots_evicts_no_recent_vote() {
         node.receive_signed_vote(SIGNER_ID, block, INVALID_SIGNATURE);
     }
     node.receive_vote(invent_block(1, 2000));
-    assert!(matches!(node.witness.poll_event(), Some(WitnessEvent::StoreEvidence(_))));
+    assert!(node.has_immediate_evidence());
 }
 
 #[test]
@@ -824,21 +847,4 @@ fn slots_are_reserved_along_a_long_uncommitted_chain() {
     node.restart();
     node.receive_vote(uncommitted.last().unwrap().header.compute_id());
     assert_eq!(node.store_statements(), CONFLICTING_VOTES);
-}
-
-/// The store finds the pair later, unless the node crashes first.
-#[test]
-fn an_invalid_vote_between_two_votes_of_a_slot_delays_no_evidence() {
-    let has_evidence = |has_invalid_vote| {
-        let mut node = Node::new(5);
-        node.receive_vote(node.get_committed_id(5));
-        if has_invalid_vote {
-            let block = BlockId { digest: Digest([1; 32]), ..invent_block(1, 5) };
-            node.receive_signed_vote(SIGNER_ID, block, INVALID_SIGNATURE);
-        }
-        node.receive_vote(invent_block(1, 5));
-        matches!(node.witness.poll_event(), Some(WitnessEvent::StoreEvidence(_)))
-    };
-    assert!(has_evidence(false));
-    nuvale_test_support::expect_failure(has_evidence(true));
 }

@@ -205,7 +205,6 @@ fn an_exhausted_quota_hides_no_conflict_in_a_view_that_the_ledger_has_reached()
         cluster.send_statement(0, first, true);
         cluster.send_statement(1, second, true);
     }
-    // The hosts share the padding first.
     let has_evidence = |simulation: &Simulation| {
         HONEST_HOSTS.iter().all(|host_index| simulation.get_evidence(*host_index).len() == 2)
     };
@@ -407,34 +406,33 @@ fn votes_that_are_2500_heights_apart_become_evidence_at_every_host() -> Result<(
     Ok(())
 }
 
-/// The hosts share the padding first. Without it, `check_conflicts` gets the evidence within 4 s.
 #[test]
-fn known_issue_an_exhausted_quota_delays_no_evidence() -> Result<(), Violation> {
+fn an_exhausted_quota_delays_no_evidence() -> Result<(), Violation> {
     let mut cluster = Cluster::start(VoteRouting::Leader)?;
     let block = cluster.commit_blocks(10)?;
     cluster.exhaust_quota()?;
     cluster.send_statement(0, Statement::Vote(block), true);
     cluster.send_statement(1, build_invented_vote(block, 0), true);
     cluster.simulation.run_for(Duration::from_secs(4))?;
-    expect_failure(!cluster.list_evidence(0).is_empty());
+    assert_eq!(cluster.list_evidence(0), [(SIGNER_ID, EvidenceKind::ConflictingVotes)]);
     Ok(())
 }
 
 #[test]
-fn assumption_a_first_vote_survives_a_restart_on_a_full_disk() -> Result<(), Violation> {
-    let has_evidence = |restart_delay_s| {
+fn a_first_statement_survives_a_restart_on_a_full_disk() -> Result<(), Violation> {
+    for (restart_delay_s, build_conflict) in
+        [14, 9, 3, 9, 3, 9, 3].into_iter().zip([CONFLICTS[0]].into_iter().chain(CONFLICTS))
+    {
         let mut cluster = Cluster::start(VoteRouting::All)?;
-        let block = cluster.commit_blocks(10)?;
+        let ([first, second], kind) = build_conflict(cluster.commit_blocks(10)?);
         cluster.simulation.run_for(Duration::from_secs(2))?;
         cluster.simulation.start_hang(0, Hang::FullDisk, Duration::from_secs(10));
-        cluster.send_statement(0, Statement::Vote(block), true);
+        cluster.send_statement(0, first, true);
         cluster.simulation.run_for(Duration::from_secs(restart_delay_s))?;
         cluster.simulation.restart_host(0);
-        cluster.send_statement(1, build_invented_vote(block, 0), true);
+        cluster.send_statement(1, second, true);
         cluster.simulation.run_for(Duration::from_secs(10))?;
-        Ok(!cluster.list_evidence(1).is_empty())
-    };
-    assert!(has_evidence(14)?);
-    expect_failure(has_evidence(9)?);
+        assert_eq!(cluster.list_evidence(1), [(SIGNER_ID, kind)], "{first:?}, {second:?}");
+    }
     Ok(())
 }

@@ -371,10 +371,10 @@ fn a_node_with_an_old_counter_and_a_current_log_is_not_named() {
     }
 }
 
-/// Only a second write per vote would show that the counter lacks this one. Under half of the seeds
+/// The statement store has not recorded the vote that the counter lacks. Under half of the seeds
 /// lead to a conflicting vote.
 #[test]
-fn assumption_a_counter_rollback_directly_after_a_crash_names_no_node() -> Result<(), Violation> {
+fn known_issue_a_counter_rollback_directly_after_a_crash_names_no_node() -> Result<(), Violation> {
     let results = (0..8).map(|seed| is_named_after_counter_rollback(Duration::ZERO, seed));
     expect_failure(!results.collect::<Result<Vec<_>, _>>()?.contains(&true));
     Ok(())

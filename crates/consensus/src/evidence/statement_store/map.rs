@@ -100,6 +100,8 @@ pub(super) enum Table {
     /// Nothing: the length of the prefix of `SharedRecords` that was compared only within 1,024 heights,
     /// as releases up to 0.7.0 did. Without the row, that is the whole list.
     UncomparedRecords = 18,
+    /// The record count of a permanent record whose slot was reached when it arrived: that count.
+    PriorityRecords = 19,
 }
 
 /// Numbers are big-endian, so that keys sort as their parts do.

@@ -12,6 +12,7 @@ pub(super) mod quota;
 mod search;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -39,12 +40,14 @@ pub struct StoreRequest {
     pub(super) logged_height: Height,
     /// Whether commits have paused.
     pub(super) is_idle: bool,
-    pub(super) statements: Vec<ReceivedStatement>,
+    pub(super) statements: Arc<Vec<ReceivedStatement>>,
     pub(super) pages: BTreeMap<NodeId, StatementPage>,
     /// The sender and index of each record of `pages` that `statements` has as a committed one.
     pub(super) committed_records: BTreeSet<(NodeId, usize)>,
     /// The peers that may be sent a page, each with its cursor if that is known.
     pub(super) ready_peers: Vec<(NodeId, Option<ShareCursor>)>,
+    /// The record count up to which each peer has the priority records.
+    pub(super) priority_counts: BTreeMap<NodeId, u64>,
     /// How many of them get a page although they lack only committed statements.
     pub(super) round_peer_count: usize,
     /// The `shared_end` of the previous response.
@@ -60,6 +63,8 @@ pub struct StoreResponse {
     /// R2: this node's own statements of an epoch that its log has not reached.
     pub(super) later_own_statements: Vec<(Epoch, SignedStatement)>,
     pub(super) messages: Vec<(NodeId, Message)>,
+    /// The record count up to which each page in `messages` completes the priority records.
+    pub(super) priority_counts: BTreeMap<NodeId, u64>,
     pub(super) shared_end: ShareCursor,
     /// Whether the store has lost its content since the previous response.
     pub(super) is_store_reset: bool,
@@ -136,6 +141,7 @@ pub fn handle_store_request(
         pages,
         committed_records,
         ready_peers,
+        priority_counts,
         shared_end,
         round_peer_count,
         own_statements,
@@ -157,7 +163,7 @@ pub fn handle_store_request(
         remaining_step_count: 0,
     };
     store.response.is_store_reset = store.response.shared_end != shared_end;
-    store.insert_statements(statements);
+    store.insert_statements(Arc::unwrap_or_clone(statements));
     for (peer, page) in pages {
         store.accept_page(peer, page, |index| committed_records.contains(&(peer, index)));
     }
@@ -165,7 +171,7 @@ pub fn handle_store_request(
     store.link_newly_committed_headers();
     store.compare_migrated_records();
     store.run_deferred_comparisons();
-    store.send_pages(&ready_peers, round_peer_count);
+    store.send_pages(&ready_peers, &priority_counts, round_peer_count);
     store.response
 }
 
@@ -201,6 +207,7 @@ fn build_empty_response(tables: &Tables) -> StoreResponse {
         verified_statements: Vec::new(),
         later_own_statements: Vec::new(),
         messages: Vec::new(),
+        priority_counts: BTreeMap::new(),
         shared_end: pages::find_shared_end(tables),
         is_store_reset: false,
         search_delay: (search::has_pending_searches(tables)
@@ -290,7 +297,8 @@ impl StatementStore<'_> {
         if needs_search {
             self.queue_search(epoch, record.signed);
         }
-        if !has_quota && !self.has_reserved_slot(&record) {
+        let is_reached = self.has_reserved_slot(&record);
+        if !has_quota && !is_reached {
             self.compare_statement(epoch, stored, false);
             return Err(QuotaExceeded);
         }
@@ -302,6 +310,9 @@ impl StatementStore<'_> {
             self.store_statement(epoch, stored);
         }
         self.share_record(record, true);
+        if is_reached && known.is_none() {
+            self.prioritize_last_record();
+        }
         Ok(())
     }
 

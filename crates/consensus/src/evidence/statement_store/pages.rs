@@ -2,7 +2,11 @@
 //! permanent, and is sent to all peers at once. A committed one is replaced, and is sent in rounds.
 //!
 //! A node also shares what peers shared with it, because a faulty peer may have told no other node.
+//!
+//! A signer can fill its quota with statements for any slots, and so make the list long. While a peer lags,
+//! half of each page therefore has *priority records* from later in the list: those in reached slots.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nuvale_types::NodeId;
@@ -36,11 +40,33 @@ fn get_shared_key(record_count: u64) -> Key {
     Key::new(Table::SharedRecords, &[record_count])
 }
 
+fn get_priority_key(record_count: u64) -> Key {
+    Key::new(Table::PriorityRecords, &[record_count])
+}
+
+/// The first of `records`, up to `max_weight` in total.
+fn take_records(
+    records: impl Iterator<Item = SharedRecord>,
+    max_weight: usize,
+) -> Vec<SharedRecord> {
+    let mut weight = 0;
+    let is_within_limit = |shared: &SharedRecord| {
+        weight += shared.record.get_weight();
+        weight <= max_weight
+    };
+    records.take_while(is_within_limit).collect()
+}
+
 impl StatementStore<'_> {
     pub(super) fn share_record(&mut self, record: StatementRecord, is_permanent: bool) {
         let end = self.response.shared_end.advance_past(&record, is_permanent);
         self.tables.insert_value(&get_shared_key(end.record_count), &(end, record));
         self.response.shared_end = end;
+    }
+
+    pub(super) fn prioritize_last_record(&mut self) {
+        let record_count = self.response.shared_end.record_count;
+        self.tables.insert_value(&get_priority_key(record_count), &record_count);
     }
 
     pub(super) fn remove_shared_record(&mut self, record_count: u64) {
@@ -124,6 +150,7 @@ impl StatementStore<'_> {
     pub(super) fn send_pages(
         &mut self,
         ready_peers: &[(NodeId, Option<ShareCursor>)],
+        priority_counts: &BTreeMap<NodeId, u64>,
         round_peer_count: usize,
     ) {
         let end = self.response.shared_end;
@@ -134,7 +161,11 @@ impl StatementStore<'_> {
         for &(peer, cursor) in peers.take(MAX_PAGES_PER_REQUEST) {
             let empty_page =
                 StatementPage { start: end, records: Vec::new(), sender_progress: self.progress };
-            let page = cursor.map_or(empty_page, |cursor| self.build_page(cursor));
+            let mut page = cursor.map_or(empty_page, |cursor| self.build_page(cursor));
+            let known_count = priority_counts.get(&peer).filter(|_| cursor == Some(page.start));
+            let priority_count =
+                self.add_priority_records(&mut page, known_count.copied().unwrap_or(0));
+            self.response.priority_counts.insert(peer, priority_count);
             self.response.messages.push((peer, Message::Statements(page)));
         }
     }
@@ -147,18 +178,48 @@ impl StatementStore<'_> {
         let is_prefix = cursor.record_count <= self.response.shared_end.record_count
             && last_covered.is_some_and(|(_, (stored, _))| stored.digest == cursor.digest);
         let start = if is_prefix { cursor } else { ShareCursor::START };
-        let build_record = |(_, (cursor, record)): (Key, ListEntry)| {
-            let stored = self.find_statement(&get_statement_key(record.epoch, &record.signed));
-            // Only a list's first record outlives its statement, which is then a committed one.
-            SharedRecord { cursor, record, is_committed: stored.is_none_or(|it| it.is_committed) }
-        };
-        let mut weight = 0;
         let entries =
             self.tables.iter_range(get_shared_key(start.record_count).get_end()..keys.end);
-        let records = entries.map(build_record).take_while(|shared| {
-            weight += shared.record.get_weight();
-            weight <= MAX_PAGE_WEIGHT
-        });
-        StatementPage { start, records: records.collect(), sender_progress: self.progress }
+        let records = entries.map(|(_, entry)| self.build_shared_record(entry));
+        StatementPage {
+            start,
+            records: take_records(records, MAX_PAGE_WEIGHT),
+            sender_progress: self.progress,
+        }
+    }
+
+    fn build_shared_record(&self, (cursor, record): ListEntry) -> SharedRecord {
+        let stored = self.find_statement(&get_statement_key(record.epoch, &record.signed));
+        // Only a list's first record outlives its statement, which is then a committed one.
+        SharedRecord { cursor, record, is_committed: stored.is_none_or(|it| it.is_committed) }
+    }
+
+    /// The priority records above `record_count`, each with at most its own header.
+    fn iter_priority_records(&self, record_count: u64) -> impl Iterator<Item = SharedRecord> {
+        let end_key = Key::new(Table::PriorityRecords, &[]).get_end();
+        let counts = self.tables.iter_range(get_priority_key(record_count).get_end()..end_key);
+        counts.filter_map(|(_, count)| {
+            let (cursor, mut record): ListEntry = self.tables.get_value(&get_shared_key(count))?;
+            record.headers.drain(..record.headers.len().saturating_sub(1));
+            Some(self.build_shared_record((cursor, record)))
+        })
+    }
+
+    /// Replaces the second half of `page` if it lacks a priority record above `known_count`. Returns the
+    /// record count up to which its recipient then has them. All are sent again in the list's order.
+    fn add_priority_records(&self, page: &mut StatementPage, known_count: u64) -> u64 {
+        let Some(last) = page.records.last() else { return known_count };
+        if self.iter_priority_records(known_count.max(last.cursor.record_count)).next().is_none() {
+            return known_count;
+        }
+        page.records = take_records(page.records.drain(..), MAX_PAGE_WEIGHT / 2);
+        let cursor = page.records.last().map_or(page.start, |last| last.cursor);
+        let mut priority_count = known_count.max(cursor.record_count);
+        for shared in take_records(self.iter_priority_records(priority_count), MAX_PAGE_WEIGHT / 2)
+        {
+            priority_count = shared.cursor.record_count;
+            page.records.push(SharedRecord { cursor, ..shared });
+        }
+        priority_count
     }
 }
