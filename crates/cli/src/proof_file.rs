@@ -5,9 +5,10 @@ use std::sync::mpsc;
 use std::thread;
 
 use anyhow::Context;
+use nuvale_api::files::is_resource_exhaustion;
 use nuvale_client::{Line, LineError, LineReader, MAX_DOCUMENT_BYTES, read_document_group};
 
-use crate::exit::ClassifyError;
+use crate::exit::{UnavailableError, UsageError};
 use crate::input_file::open_input;
 
 /// Yields the documents of the file `path` in groups. Another thread reads one group ahead.
@@ -22,8 +23,19 @@ pub fn read_document_groups(
     Ok(std::iter::from_fn(move || {
         // Only the explicit end counts, so that a reader's panic cannot pass for a short file.
         let group = groups.recv().expect("the reader thread has panicked");
-        let is_unreadable = matches!(group, Err(LineError::Io(_)));
-        let group = group.with_context(|| format!("cannot read {path:?}"));
-        if is_unreadable { group.or_usage_error() } else { group }.transpose()
+        group.map_err(|error| classify_line_error(error, path)).transpose()
     }))
+}
+
+/// Exit code 1 is the verdict "invalid", which neither a limit nor a failed read may give.
+fn classify_line_error(error: LineError, path: &Path) -> anyhow::Error {
+    let classify: fn(anyhow::Error) -> anyhow::Error = match &error {
+        LineError::OutOfMemory { .. } => |error| UnavailableError(error).into(),
+        LineError::Io(cause) if is_resource_exhaustion(cause) => {
+            |error| UnavailableError(error).into()
+        }
+        LineError::Io(_) | LineError::TooLong { .. } => |error| UsageError(error).into(),
+        _ => |error| error,
+    };
+    classify(anyhow::Error::new(error).context(format!("cannot read {path:?}")))
 }

@@ -51,7 +51,13 @@ pub async fn verify_documents(
             ErrorCode::Overloaded.with_message(format_args!("cannot start a thread: {error}"))
         })?;
         let result = task.await.map_err(|error| ErrorCode::Internal.with_message(error))?;
-        result.map_err(|error| ErrorCode::InvalidRequest.with_message(error))
+        result.map_err(|error| match error {
+            // The text is in memory, so only an allocation can fail with `Io`.
+            LineError::OutOfMemory { .. } | LineError::Io(_) => {
+                ErrorCode::Overloaded.with_message(error)
+            }
+            error => ErrorCode::InvalidRequest.with_message(error),
+        })
     };
     let get_epoch = || gateway.client.cluster().get_committee().epoch();
     let report = loop {

@@ -230,13 +230,21 @@ async fn accepts_pretty_printed_documents_and_names_their_first_line() {
 }
 
 #[tokio::test]
-async fn an_endless_line_under_a_memory_limit_is_an_error() {
+async fn an_endless_document_is_an_error_and_no_verdict() {
     let fixture = Fixture::create();
-    let script = r#"ulimit -d 200000; tr '\0' x < /dev/zero | "$0" verify --cluster "$1" -"#;
-    let mut shell = tokio::process::Command::new("sh");
-    let output = shell.args(["-c", script, EXECUTABLE]).arg(fixture.directory.path()).output();
-    let output = output.await.unwrap();
-    let stderr = String::from_utf8_lossy(&output.stderr);
-    assert_eq!(output.status.code(), Some(1), "{stderr}");
-    assert!(stderr.contains("line 1 is"), "{stderr}");
+    let (line, object) = (r"tr '\0' x < /dev/zero", "(echo {; yes $(printf %09999d 0))");
+    for (memory_kib, input, expected_code, expected_text) in [
+        ("200000", line, 3, "line 1 is too long for the available memory"),
+        ("200000", object, 3, "is too long for the available memory"),
+        ("unlimited", line, 2, "line 1 is longer than the limit"),
+        ("unlimited", object, 2, "is too long for the limit"),
+    ] {
+        let script = format!(r#"ulimit -d {memory_kib}; {input} | "$0" verify --cluster "$1" -"#);
+        let mut shell = tokio::process::Command::new("sh");
+        let output = shell.args(["-c", &script, EXECUTABLE]).arg(fixture.directory.path()).output();
+        let output = output.await.unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(expected_code), "{script}: {stderr}");
+        assert!(stderr.contains(expected_text), "{script}: {stderr}");
+    }
 }

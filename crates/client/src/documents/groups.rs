@@ -1,5 +1,7 @@
 //! Joins the lines of a file into documents, and those into groups that are verified in parallel.
 
+use std::io;
+
 use bytes::Bytes;
 
 use super::trim_line;
@@ -27,7 +29,7 @@ impl AsRef<[u8]> for Line {
 ///
 /// A line that has only `{` starts a document that ends at the matching `}`. Any other line is a
 /// whole document, so that a truncated line invalidates no later one.
-pub fn read_document_group<E>(
+pub fn read_document_group<E: From<io::Error>>(
     lines: &mut impl Iterator<Item = Result<Line, E>>,
 ) -> Result<Option<Vec<Line>>, E> {
     let (mut group, mut byte_count) = (Vec::new(), 0);
@@ -46,14 +48,23 @@ pub fn read_document_group<E>(
     Ok((!group.is_empty()).then_some(group))
 }
 
-/// Reads the rest of an object. At the limit or without memory it stops early, with invalid JSON.
-fn join_object_lines<E>(lines: &mut impl Iterator<Item = Result<Line, E>>) -> Result<Bytes, E> {
+/// Reads the rest of an object. Its limit and a lack of memory are errors, because the object may be valid.
+fn join_object_lines<E: From<io::Error>>(
+    lines: &mut impl Iterator<Item = Result<Line, E>>,
+) -> Result<Bytes, E> {
     let (mut text, mut depth) = (b"{".to_vec(), 1_usize);
     while depth > 0
-        && let Some(Line { content, .. }) = lines.next().transpose()?
-        && text.len() + content.len() < MAX_DOCUMENT_BYTES
-        && text.try_reserve(content.len() + 1).is_ok()
+        && let Some(Line { number, content }) = lines.next().transpose()?
     {
+        let build_error = |kind, limit: &str| {
+            io::Error::new(kind, format!("the document with line {number} is too long for {limit}"))
+        };
+        if text.len() + content.len() >= MAX_DOCUMENT_BYTES {
+            let limit = format!("the limit of {MAX_DOCUMENT_BYTES} bytes");
+            return Err(build_error(io::ErrorKind::FileTooLarge, &limit).into());
+        }
+        text.try_reserve(content.len() + 1)
+            .map_err(|_| build_error(io::ErrorKind::OutOfMemory, "the available memory"))?;
         depth = depth.saturating_add_signed(count_braces(&content));
         text.push(b'\n');
         text.extend_from_slice(&content);
