@@ -6,10 +6,12 @@
 
 **Cause:** redb's insertion recursed until the stack overflowed, which is no panic.
 
-**Fix:** Its lookups limit their depth, so a merge looks up each key before it writes it. Such a cycle in one of redb's own trees is not covered, and was not reproduced.
+**Fix:** The writable database has no cache, so each level of that recursion reads a page from the backend. The backend fails the read once the
+write's thread has used half of its stack, and the file is set aside as damaged.
 
-**Failed attempts:** None recorded.
+**Failed attempts:** The first fix looked up each key before it wrote it, because lookups limit their depth. That left redb's own trees: a commit inserts into
+the tree of freed pages before it reads it. A check of the whole file before each merge was not built, since it reads up to 16 GiB.
 
-**Cost:** Not measured.
+**Cost:** Each lookup in the active file reads its pages from the kernel's cache. That was not measured.
 
-**Test:** `a_page_that_is_its_own_child_counts_as_damage`.
+**Test:** `a_page_that_is_its_own_child_counts_as_damage` and `a_cycle_at_any_page_aborts_no_merge`.

@@ -8,6 +8,8 @@ use std::path::Path;
 
 use redb::{BackendError, StorageBackend};
 
+use super::isolation::check_stack_depth;
+
 /// Takes no lock, because that of the data directory excludes other processes.
 #[derive(Debug)]
 pub(super) struct ActiveFile(File);
@@ -34,6 +36,7 @@ impl StorageBackend for ActiveFile {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), BackendError> {
+        check_stack_depth()?;
         Ok(read_page(&self.0, offset, buffer)?)
     }
 

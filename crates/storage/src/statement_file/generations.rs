@@ -28,7 +28,8 @@ use crate::{StorageError, file};
 
 /// A file of this length has 2 MB of allocator state.
 pub(super) const MAX_ACTIVE_BYTES: u64 = 16 << 30;
-const ACTIVE_CACHE_BYTES: usize = 4 << 20;
+/// A cached page would hide a cycle from the backend, which [detects](super::isolation) it.
+const ACTIVE_CACHE_BYTES: usize = 0;
 const MAX_GAP_COUNT: usize = 4096;
 /// The name carries the version of the keys and values.
 const ENTRIES: TableDefinition<Bytes, Bytes> = TableDefinition::new("statements-1");
@@ -167,8 +168,6 @@ impl Generations {
         let (mut table, mut gaps) =
             (transaction.open_table(ENTRIES)?, transaction.open_table(GAPS)?);
         for (key, value) in entries {
-            // If damage has made a page its own ancestor, this fails, while a write would overflow the stack.
-            table.get(&key[..])?;
             if value.is_empty() && self.find_gap(key)?.upper.is_none_or(|upper| upper.0 != *key) {
                 table.remove(&key[..])?;
             } else {

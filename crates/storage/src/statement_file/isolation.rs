@@ -3,13 +3,37 @@
 //! redb verifies its checksums only in a check of the whole file, and may panic on a damaged page. If a
 //! write unwinds, a destructor can panic again on a poisoned lock, which aborts. So each write has a thread
 //! of its own, which the panic hook blocks forever. That leaks the thread and the open database.
+//!
+//! A write also recurses without end if damage has made a page its own ancestor, in any of redb's trees.
+//! Each level reads a page, so the backend fails that read before the stack overflows.
 
 use std::cell::Cell;
 use std::ops::Deref;
 use std::sync::mpsc;
-use std::{panic, thread};
+use std::{io, panic, ptr, thread};
+
+const STACK_BYTES: usize = 4 << 20;
+/// Far more than a write to an intact tree uses.
+const MAX_USED_STACK_BYTES: usize = STACK_BYTES / 2;
 
 thread_local!(static REPORT_PANIC: Cell<Option<Box<dyn FnOnce()>>> = const { Cell::new(None) });
+thread_local!(static STACK_START: Cell<Option<usize>> = const { Cell::new(None) });
+
+#[inline(never)]
+fn get_stack_address() -> usize {
+    let variable = 0_u8;
+    ptr::from_ref(std::hint::black_box(&variable)).addr()
+}
+
+/// Fails with `InvalidData` if the write of this thread has used more than `MAX_USED_STACK_BYTES`.
+pub(super) fn check_stack_depth() -> io::Result<()> {
+    match STACK_START.get() {
+        Some(start) if start.abs_diff(get_stack_address()) > MAX_USED_STACK_BYTES => {
+            Err(io::Error::new(io::ErrorKind::InvalidData, "a page is its own ancestor"))
+        }
+        _ => Ok(()),
+    }
+}
 
 /// A value that is created, changed and dropped on such threads.
 pub(super) struct Isolated<T: Send + 'static>(Option<T>);
@@ -61,11 +85,15 @@ fn run_without_unwinding<T: Send + 'static>(
     operation: impl FnOnce() -> Result<T, redb::Error> + Send + 'static,
 ) -> Result<T, redb::Error> {
     let (sender, result) = mpsc::channel();
-    thread::Builder::new().name("statement-write".into()).spawn(move || {
-        let panic_sender = sender.clone();
-        REPORT_PANIC.set(Some(Box::new(move || drop(panic_sender.send(Err(build_panic_error()))))));
-        drop(sender.send(operation()));
-    })?;
+    thread::Builder::new().name("statement-write".into()).stack_size(STACK_BYTES).spawn(
+        move || {
+            STACK_START.set(Some(get_stack_address()));
+            let panic_sender = sender.clone();
+            REPORT_PANIC
+                .set(Some(Box::new(move || drop(panic_sender.send(Err(build_panic_error()))))));
+            drop(sender.send(operation()));
+        },
+    )?;
     result.recv().unwrap_or_else(|_| Err(build_panic_error()))
 }
 

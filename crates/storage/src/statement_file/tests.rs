@@ -330,6 +330,48 @@ fn a_page_that_is_its_own_child_counts_as_damage() {
     assert!(is_damage(&merged.unwrap_err()));
 }
 
+/// The pages of redb's own trees are among them, which no lookup of this crate reads.
+#[test]
+fn a_cycle_at_any_page_aborts_no_merge() {
+    const PAGE_BYTES: usize = 4096;
+    let mut store = Store::new();
+    for key in 0..3 {
+        store.set_value(&[key], Some(VALUE));
+        store.merge_journal();
+    }
+    store.set_value(&[3], Some(VALUE));
+    // A crash leaves the trees of freed pages filled.
+    let paths = [store.file.active_path.clone(), store.file.active_path.with_extension("journal")];
+    let [crashed, journal] = paths.clone().map(|path| fs::read(path).unwrap());
+    store.close_files();
+    let closed = fs::read(&paths[0]).unwrap();
+    let mut damaged_count = 0;
+    // The first write to the last one adds a table, and so inserts into such a tree before it reads it.
+    for intact in [crashed, closed, VERSION_2_FILE.to_vec()] {
+        for (number, page) in intact.chunks(PAGE_BYTES).skip(1).enumerate() {
+            if page[0] == 0 {
+                continue;
+            }
+            // A branch page with one key: the header, two checksums, two page numbers, and the key's end.
+            let (child, key_end) = ((number as u64).to_le_bytes(), 128_u32.to_le_bytes());
+            let branch =
+                [&[2, 0, 1, 0, 0, 0, 0, 0][..], &[0; 32], &child, &child, &key_end].concat();
+            let mut bytes = intact.clone();
+            let page = &mut bytes[PAGE_BYTES * (number + 1)..][..PAGE_BYTES];
+            page.fill(0);
+            page[..branch.len()].copy_from_slice(&branch);
+            fs::write(&paths[0], bytes).unwrap();
+            fs::write(&paths[1], &journal).unwrap();
+            let merged = store.file.run_transaction(|table| table.merge_journal()).unwrap();
+            assert!(merged.as_ref().err().is_none_or(is_damage), "page {number}: {merged:?}");
+            store.close_files();
+            let is_set_aside = fs::remove_file(paths[0].with_extension("damaged")).is_ok();
+            damaged_count += usize::from(is_set_aside || merged.is_err());
+        }
+    }
+    assert!(damaged_count >= 6, "damaged_count is {damaged_count}");
+}
+
 #[test]
 fn a_read_without_writes_finds_the_entries_of_every_file() {
     let mut store = Store::new();
