@@ -127,11 +127,11 @@ impl Sharing {
 
     /// A peer that made no progress gets the page again only after `PAGE_RETRY_INTERVAL`.
     pub fn handle_cursor(&mut self, peer: NodeId, cursor: ShareCursor) {
-        if let Some(progress) = self.peers.get_mut(&peer) {
-            if progress.cursor.replace(cursor) != Some(cursor) {
-                progress.is_page_unanswered = false;
-                progress.priority_count = progress.sent_priority_count;
-            }
+        if let Some(progress) = self.peers.get_mut(&peer)
+            && progress.cursor.replace(cursor) != Some(cursor)
+        {
+            progress.is_page_unanswered = false;
+            progress.priority_count = progress.sent_priority_count;
         }
     }
 
