@@ -15,3 +15,10 @@ The text as a last sort key was rejected: honest texts differ, for example in wh
 **Cost.** While the nodes disagree, the line can be of another node than the counts in `--json`.
 
 **Tests.** `one_faulty_node_does_not_decide_the_last_line` and `one_faulty_node_does_not_hide_runbooks_on_which_the_others_differ` in `crates/cli/src/commands/status.rs`. Both fail without the fix.
+
+## Without agreement
+
+The remaining case is fixed too. A line that at most `max_faulty` nodes send is printed as their claim, between two sentences of the command. It is omitted if it contains
+"No action is needed". If no node has counts, the command prints a last line of its own, because the last node's cause ended the output. `--node` prints that node's line as before.
+
+Omitting every unconfirmed line was rejected: when two nodes remain, theirs is the only pointer to the runbook. **Test:** `the_text_of_one_node_imitates_no_summary`.

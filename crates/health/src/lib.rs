@@ -21,5 +21,6 @@ pub use self::measurements::Measurements;
 pub use self::meters::{GrowthMeter, LagMeter, Observation, PROGRESS_TIMEOUT, VoteTally};
 pub use self::report::{HealthReport, VERSION};
 pub use self::summary::{
-    Severity, add_avoidable_losses, add_broken_links, amend_summary, is_no_action_summary,
+    Severity, add_avoidable_losses, add_broken_links, amend_summary, format_unconfirmed_summary,
+    is_no_action_summary,
 };

@@ -213,6 +213,19 @@ pub fn add_broken_links(mut summary: String, links: &[(NodeId, NodeId)]) -> Stri
     summary
 }
 
+/// Presents a `summary` that only `sender_ids` have sent, which may all be faulty. It cannot pass for a
+/// confirmed one, because the line starts and ends with other text, and never says that no action is needed.
+pub fn format_unconfirmed_summary(summary: &str, sender_ids: &[NodeId]) -> String {
+    let has_no_action = summary.contains(describe_action(&[]).trim_end_matches('.'));
+    let claim = format_nodes(sender_ids).filter(|_| !has_no_action).map(|nodes| {
+        format!(" Only {nodes} claim{}: {summary}", if sender_ids.len() == 1 { "s" } else { "" })
+    });
+    format!(
+        "Too few nodes agree on a summary.{} Repeat the command for a confirmed one.",
+        claim.unwrap_or_default()
+    )
+}
+
 pub fn is_no_action_summary(summary: &str) -> bool {
     summary.ends_with(&describe_action(&[]))
 }

@@ -7,7 +7,10 @@ use anyhow::{anyhow, ensure};
 use futures::future::join_all;
 use nuvale_client::is_display_control;
 use nuvale_client::{Client, NodeReport, NodeState, NodeStatus};
-use nuvale_health::{add_avoidable_losses, add_broken_links, amend_summary, is_no_action_summary};
+use nuvale_health::{
+    add_avoidable_losses, add_broken_links, amend_summary, format_unconfirmed_summary,
+    is_no_action_summary,
+};
 use nuvale_types::{Committee, Epoch, FormatVersion, NodeId, View};
 use serde::Serialize;
 
@@ -148,10 +151,21 @@ fn summarize_cluster(reports: &[NodeReport], committee: &Committee) -> ClusterSu
             nodes.iter().filter_map(|node| node.committed_size).collect(),
             max_faulty,
         ),
-        summary: select_summary(&statuses, median_index, max_faulty)
-            .map(|summary| amend_summary(summary, &unreachable_ids))
-            .map(|summary| add_avoidable_losses(summary, &incomplete_ids))
-            .map(|summary| add_broken_links(summary, &list_broken_links(reports))),
+        summary: select_summary(&statuses, median_index, max_faulty).map(|selected| {
+            let summary = amend_summary(selected, &unreachable_ids);
+            let summary = add_avoidable_losses(summary, &incomplete_ids);
+            let summary = add_broken_links(summary, &list_broken_links(reports));
+            let is_sender = |report: &&NodeReport| {
+                report.status.as_ref().is_ok_and(|status| status.summary == selected)
+            };
+            let sender_ids =
+                Vec::from_iter(reports.iter().filter(is_sender).map(|report| report.node_id));
+            // With `--node`, the operator has asked for that node's summary.
+            match sender_ids.len() > max_faulty || reports.len() == 1 {
+                true => summary,
+                false => format_unconfirmed_summary(&summary, &sender_ids),
+            }
+        }),
         tolerated_failure_count: median.and_then(|status| status.tolerated_failure_count),
         complete_node_count: median.and_then(|status| status.complete_node_count),
         complete_copy_count: median.and_then(|status| status.complete_copy_count),
@@ -298,9 +312,10 @@ impl fmt::Display for ClusterSummary {
                 write!(formatter, " (fetching history: {count} entries missing)")?;
             }
         }
-        self.summary
-            .iter()
-            .try_for_each(|summary| write!(formatter, "\n{}", format_cell(Some(summary))))
+        // A node's cause would otherwise end the output.
+        let summary =
+            self.summary.as_deref().unwrap_or("No node can tell whether appends are committing.");
+        write!(formatter, "\n{}", format_cell(Some(summary)))
     }
 }
 
@@ -358,8 +373,43 @@ mod tests {
                 reports[index].status.as_mut().unwrap().summary = format!("Runbook: {index}.");
             }
             let summary = summarize_cluster(&reports, &build_committee(4, 1)).summary.unwrap();
-            assert!(summary.starts_with("Runbook"), "faulty_index is {faulty_index}: {summary}");
+            assert!(
+                summary.contains("claims: Runbook"),
+                "faulty_index is {faulty_index}: {summary}"
+            );
         }
+    }
+
+    #[test]
+    fn the_text_of_one_node_imitates_no_summary() {
+        let no_action = "Appends can commit. No action is needed.";
+        let false_summaries = [
+            no_action,
+            "No action is needed",
+            "No action is needed. ",
+            "No \u{430}ction is needed.",
+        ];
+        for (false_summary, has_counts) in
+            false_summaries.into_iter().flat_map(|it| [(it, true), (it, false)])
+        {
+            // The other nodes are starting, and so have no counts.
+            let mut reports = build_reports();
+            for (index, report) in reports.iter_mut().enumerate() {
+                let status = report.status.as_mut().unwrap();
+                status.tolerated_failure_count = (index == 3 && has_counts).then_some(1);
+                status.summary = if index == 3 { false_summary } else { "Starting." }.to_owned();
+                status.cause = Some(status.summary.clone());
+            }
+            let text = summarize_cluster(&reports, &build_committee(4, 1)).to_string();
+            let line = text.lines().last().unwrap();
+            assert!(
+                line.starts_with(if has_counts { "Too few nodes" } else { "No node" }),
+                "{line}"
+            );
+            assert!(!line.contains("No action") && !line.ends_with("needed."), "{line}");
+        }
+        let summary = summarize_cluster(&build_reports()[..1], &build_committee(4, 1)).summary;
+        assert_eq!(summary.as_deref(), Some(no_action));
     }
 
     #[test]
