@@ -16,4 +16,4 @@
 
 **Cost.** On a slow link, each turn reads the uncommitted blocks again, and a stopped node costs one timeout. A faulty node can still hold an audit at 16 MB/s.
 
-**Tests.** `one_node_with_bad_pages_is_named_and_the_ledger_passes` and `the_audit_leaves_a_node_that_sends_valid_blocks_slowly`.
+**Tests.** `the_first_repeated_block_is_a_bad_response` and `the_audit_leaves_a_node_that_sends_valid_blocks_slowly`.

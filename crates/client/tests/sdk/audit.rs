@@ -59,7 +59,7 @@ async fn run_audit(mock: &MockCluster, pinned_node: Option<NodeId>) -> Report {
 
 #[tokio::test]
 async fn one_node_with_bad_pages_is_named_and_the_ledger_passes() {
-    for behavior in [Behavior::Corrupt, Behavior::OmitBlock, Behavior::RepeatFirstBlock] {
+    for behavior in [Behavior::Corrupt, Behavior::OmitBlock] {
         let mock = start_cluster().await;
         mock.set_behavior(0, behavior);
         let report = run_audit(&mock, None).await;
@@ -149,4 +149,16 @@ async fn a_side_of_a_fork_that_answers_late_is_found_and_cannot_be_withdrawn() {
     let sources = nodes.connect_nodes(&key, &options).await;
     let finding = audit_sources(&mock, sources).await.unwrap().outcome.unwrap_err();
     assert_eq!(finding.kind, FindingKind::Fork);
+}
+
+/// The mock has one epoch. In an ended one, nothing else would end the repeats.
+#[tokio::test]
+async fn the_first_repeated_block_is_a_bad_response() {
+    let mock = start_cluster().await;
+    mock.set_behavior(0, Behavior::RepeatFirstBlock);
+    let report = run_audit(&mock, None).await;
+    assert!(report.outcome.is_ok(), "{:?}", report.outcome);
+    let description = &report.node_defects[0].finding.description;
+    assert!(description.starts_with("node 0: "), "{description}");
+    assert!(description.contains("is not the requested one"), "{description}");
 }
