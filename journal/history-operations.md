@@ -65,3 +65,8 @@ record it, and to try shorter writes for the history, behind which a vote's writ
   The first test's tail was too short to reach the archive. The benchmark showed it.
 - "A file that a pass has read is verified." One whose damage was only queued was saved too, and a resumed pass skipped it.
 - The first fetch rates counted bytes from before the timer started, and the client's doubling polls rounded each verification up to twice its time.
+
+## A removal reads everything again
+
+The samples were the wrong choice: a procedure cannot make operators keep a removed disk, and `--replace` skipped it. [A removal now reads whole copies](bugs/bug-removal-left-the-last-intact-copy-outside.md).
+That costs nothing in the procedure above but a second read after the wipe's, and nobody waits for either, because the demotion comes first.

@@ -1,8 +1,7 @@
 //! J5: checks that enough other copies remain, before a node is removed or wiped.
 //!
 //! A *round* learns the ledger's size from a quorum, and has the remaining nodes read their copies up to it.
-//! A node continues where its previous round ended, unless it has found damage since. A removal erases nothing, so
-//! its rounds read only samples.
+//! A node continues where its previous round ended, unless it has found damage since.
 
 use std::future::ready;
 use std::ops::Range;
@@ -40,7 +39,7 @@ pub struct WipeCheck {
 impl WipeCheck {
     /// `archive_id` is that of the copy that is to be erased.
     pub fn new(client: &Client, node_id: NodeId, archive_id: Option<ArchiveId>) -> Self {
-        Self { check: CopyCheck::new(client, false), node_id, archive_id, gaps: Vec::new() }
+        Self { check: CopyCheck::new(client), node_id, archive_id, gaps: Vec::new() }
     }
 
     /// Takes as long as the other nodes need to read their whole copies. `is_running` returns whether the
@@ -76,7 +75,7 @@ impl WipeCheck {
 
 impl Client {
     pub(crate) async fn check_removal(&self, challenge: &HistoryChallenge) -> Result<(), Error> {
-        let check = &CopyCheck::new(self, true);
+        let check = &CopyCheck::new(self);
         run_removal_rounds(|| async {
             let (_, size) = check.fetch_certified_size(None).await?;
             let verify_copy = move |node_id| check.verify_copy(node_id, size);
@@ -155,18 +154,15 @@ struct CopyCheck {
     client: Client,
     /// Of all rounds, so that the nodes continue their reads.
     nonce: Digest,
-    reads_only_samples: bool,
 }
 
 impl CopyCheck {
-    fn new(client: &Client, reads_only_samples: bool) -> Self {
-        Self { client: client.clone(), nonce: Digest(generate_random_bytes()), reads_only_samples }
+    fn new(client: &Client) -> Self {
+        Self { client: client.clone(), nonce: Digest(generate_random_bytes()) }
     }
 
     async fn verify_copy(&self, node_id: NodeId, size: u64) -> Result<ChallengeAnswer, Error> {
-        self.client
-            .challenge_verified_copy(node_id, self.nonce, size, self.reads_only_samples)
-            .await
+        self.client.challenge_verified_copy(node_id, self.nonce, size).await
     }
 
     /// Empty if the node does not answer, or fetches history.

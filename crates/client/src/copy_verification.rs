@@ -22,24 +22,22 @@ impl Client {
     /// Fails if the node has lost entries that another has (J7).
     pub async fn verify_copy(&self, node_id: NodeId) -> Result<(), Error> {
         let nonce = Digest(generate_random_bytes());
-        let gaps = self.challenge_verified_copy(node_id, nonce, 0, false).await?.gaps;
+        let gaps = self.challenge_verified_copy(node_id, nonce, 0).await?.gaps;
         self.check_lost_entries(node_id, &gaps).await
     }
 
-    /// Has the node read its copy, unless `reads_only_samples`, and then hash entries among the first `size`, which `nonce` selects.
+    /// Has the node read its copy and then hash entries among the first `size`, which `nonce` selects.
     pub(crate) async fn challenge_verified_copy(
         &self,
         node_id: NodeId,
         nonce: Digest,
         size: u64,
-        reads_only_samples: bool,
     ) -> Result<ChallengeAnswer, Error> {
         let request = &ChallengeHistoryRequest {
             nonce: encode(&nonce).into(),
             size,
             verifies_copy: true,
-            reports_only_state: false,
-            reads_only_samples,
+            ..Default::default()
         };
         let (mut previous_bytes, mut poll_interval) = (None, MIN_POLL_INTERVAL);
         let mut next_log_time = Instant::now();
@@ -64,7 +62,7 @@ impl Client {
                 (Some(answer), _) => return Ok(answer),
                 (_, verified_bytes) => previous_bytes = verified_bytes,
             }
-            if !reads_only_samples && Instant::now() >= next_log_time {
+            if Instant::now() >= next_log_time {
                 next_log_time = Instant::now() + PROGRESS_LOG_INTERVAL;
                 tracing::info!(%node_id, verified_bytes = previous_bytes, "waiting until the node has read its whole copy; the timeout applies to each period without progress");
             }

@@ -310,8 +310,8 @@ pub fn alter_unread_payload(cluster: &TestCluster, node_id: u16) -> PathBuf {
 }
 
 #[tokio::test]
-async fn altered_bytes_that_nothing_has_read_permit_a_removal_and_no_wipe() {
-    let mut cluster = start_with_unread_entry().await;
+async fn altered_bytes_that_nothing_has_read_are_repaired_before_a_removal() {
+    let cluster = start_with_unread_entry().await;
     let alter_copy = |node_id| alter_unread_payload(&cluster, node_id);
     let paths = [0, 1, 2].map(alter_copy);
     assert_copies_are_verified(&cluster).await;
@@ -320,24 +320,8 @@ async fn altered_bytes_that_nothing_has_read_permit_a_removal_and_no_wipe() {
     let paths = [0, 1, 2, 4].map(alter_copy);
     let submit = cluster.invoke_as_operator("configuration submit --timeout 60s change.json");
     let stderr = submit.run().await.expect_exit_code(0).stderr;
-    assert!(
-        !stderr.contains("whole copy") && stderr.contains("keep the data of node 3"),
-        "{stderr}"
-    );
-
-    // The removal has repaired the damage only if a sample was the altered entry.
-    let is_repaired = || paths.iter().filter_map(find_unread_payload).count() >= 2;
-    cluster.stop_nodes(&[NodeId(3)]).await.unwrap();
-    if !is_repaired() {
-        let wipe = crate::wipe::invoke_wipe(&cluster, NodeId(3), "5s")
-            .with_path("--key", cluster.resolve_path("operators/0.key"));
-        wipe.expect_error(1, "nothing was erased").await;
-        let part = std::collections::BTreeMap::from([("nodes", [&cluster.get_genesis().nodes[3]])]);
-        fs::write(cluster.resolve_path("node-3.toml"), toml::to_string(&part).unwrap()).unwrap();
-        cluster.change_configuration("--add node-3.toml").await;
-        cluster.start_node(NodeId(3)).unwrap();
-    }
-    wait_until("the removed node's copy has repaired the others", async || is_repaired()).await;
+    assert!(stderr.contains("keep the data of node 3"), "{stderr}");
+    assert!(paths.iter().filter_map(find_unread_payload).count() >= 2);
 }
 
 #[tokio::test]

@@ -67,11 +67,7 @@ impl CopyVerifiers {
         call.wait_for_size(proto::Freshness { min_size: size, ..Default::default() }).await?;
         let verifier = self.get_verifier(call.role, &call.served.ledger);
         // The status comes second, so that it has all the damage that a finished pass has found.
-        let progress = verifies_copy.then(|| match request.reads_only_samples {
-            true => verifier.poll_samples(nonce, size),
-            false => verifier.poll_challenge(nonce, size),
-        });
-        let progress = progress.transpose();
+        let progress = verifies_copy.then(|| verifier.poll_challenge(nonce, size)).transpose();
         let progress = progress.map_err(|error| Status::unavailable(error.to_string()))?;
         if call.served.ledger.get_status().has_damage() {
             return Err(Status::unavailable("the node has damage that is not yet repaired"));

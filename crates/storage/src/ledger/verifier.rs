@@ -23,15 +23,6 @@ use super::{Ledger, SampledAnswer, StorageStatus};
 
 const MAX_VERIFICATIONS: usize = 64;
 
-/// What a pass reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Challenge {
-    /// The samples are among this many entries.
-    size: u64,
-    /// If false, it reads only the samples.
-    reads_whole_copy: bool,
-}
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct VerificationProgress {
     pub verified_bytes: u64,
@@ -50,7 +41,8 @@ struct PassState {
 }
 
 struct Pass {
-    challenge: Challenge,
+    /// The samples are among this many entries.
+    size: u64,
     state: Arc<Mutex<PassState>>,
     /// Dropping it stops the thread, which is not joined because the archive may hang.
     stop: Option<Sender<Infallible>>,
@@ -90,7 +82,7 @@ impl CopyVerifier {
     /// The answer of a finished pass, for [`super::LedgerReader::repeat_challenge`].
     pub fn find_answer(&self, nonce: Digest, size: u64) -> Option<SampledAnswer> {
         let verifications = self.verifications.lock();
-        let pass = &verifications.get(&nonce).filter(|it| it.pass.challenge.size == size)?.pass;
+        let pass = &verifications.get(&nonce).filter(|it| it.pass.size == size)?.pass;
         pass.state.lock().answer.clone()
     }
 
@@ -101,30 +93,13 @@ impl CopyVerifier {
         nonce: Digest,
         size: u64,
     ) -> Result<VerificationProgress, VerificationError> {
-        self.poll_pass_for(nonce, Challenge { size, reads_whole_copy: true })
-    }
-
-    /// Like [`Self::poll_challenge`], for a pass that reads only the samples.
-    pub fn poll_samples(
-        &self,
-        nonce: Digest,
-        size: u64,
-    ) -> Result<VerificationProgress, VerificationError> {
-        self.poll_pass_for(nonce, Challenge { size, reads_whole_copy: false })
-    }
-
-    fn poll_pass_for(
-        &self,
-        nonce: Digest,
-        challenge: Challenge,
-    ) -> Result<VerificationProgress, VerificationError> {
         let mut verifications = self.verifications.lock();
         let (mut files, mut copy_id, mut is_first) = (Arc::default(), None, true);
         if let Some(known) = verifications.get_mut(&nonce) {
             let mut state = known.pass.state.lock();
             let current_id = self.find_copy_id();
             let is_changed = known.copy_id.zip(current_id).is_some_and(|(old, new)| old != new);
-            if is_changed || known.pass.challenge != challenge {
+            if is_changed || known.pass.size != size {
                 known.pass.stop = None;
             } else if known.pass.stop.is_some() && (state.is_running || state.answer.is_some()) {
                 state.polled_at = Instant::now();
@@ -141,7 +116,7 @@ impl CopyVerifier {
             is_first = known.copy_id.is_none();
         }
         self.admit_pass(&mut verifications)?;
-        let pass = self.start_pass(nonce, challenge, files.clone(), is_first)?;
+        let pass = self.start_pass(nonce, size, files.clone(), is_first)?;
         verifications.insert(nonce, Verification { pass, files, copy_id });
         Ok(VerificationProgress::default())
     }
@@ -180,7 +155,7 @@ impl CopyVerifier {
     fn start_pass(
         &self,
         nonce: Digest,
-        challenge: Challenge,
+        size: u64,
         files: Arc<Mutex<VerifiedFiles>>,
         is_first: bool,
     ) -> Result<Pass, VerificationError> {
@@ -194,7 +169,7 @@ impl CopyVerifier {
         let runner = PassRunner {
             ledger: self.ledger.clone(),
             nonce,
-            challenge,
+            size,
             state: state.clone(),
             stop: StopSignal(stop),
             files,
@@ -203,7 +178,7 @@ impl CopyVerifier {
         };
         (std::thread::Builder::new().name("verify-copy".into()).spawn(|| runner.run()))
             .map_err(|error| VerificationError(format!("cannot start a thread: {error}")))?;
-        Ok(Pass { challenge, state, stop: Some(sender) })
+        Ok(Pass { size, state, stop: Some(sender) })
     }
 }
 

@@ -390,19 +390,6 @@ fn a_verification_resumes_after_a_restart_for_the_files_that_are_unchanged() {
 }
 
 #[test]
-fn a_verification_of_samples_reads_no_segment_and_satisfies_no_full_one() {
-    let (history, directory) = (History::with_blocks(400), tempdir().unwrap());
-    history.write_to(directory.path(), history.commits.len());
-    let node = TestNode::open(directory.path(), build_options());
-    let verifier = nuvale_storage::CopyVerifier::new(node.storage.ledger.clone());
-    let (nonce, size) = (nuvale_types::Digest::ZERO, node.get_size());
-    wait_until("the samples are read", || verifier.poll_samples(nonce, size).unwrap().is_finished);
-    assert!(verifier.poll_samples(nonce, size).unwrap().verified_bytes < 10_000);
-    wait_until("the copy is read", || verifier.poll_challenge(nonce, size).unwrap().is_finished);
-    assert!(verifier.poll_challenge(nonce, size).unwrap().verified_bytes > 500_000);
-}
-
-#[test]
 fn a_scan_of_the_tail_also_reads_missing_segments_and_recorded_damage() {
     let (history, directory) = (History::with_blocks(600), tempdir().unwrap());
     history.write_to(directory.path(), history.commits.len());

@@ -24,6 +24,20 @@ async fn a_declared_loss_names_the_removed_node_that_may_hold_its_blocks() {
     assert!(stdout.contains("REMOVED NODE: node 3 may hold"), "{stdout}");
 }
 
+/// Only node 3 has an entry intact, and no other node has read its damage.
+#[tokio::test]
+async fn a_removal_is_refused_until_the_last_intact_copy_has_repaired_the_others() {
+    let (mut cluster, node_id) = (start_with_unread_entry().await, NodeId(3));
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    let paths = [0, 1, 2, 4].map(|it| alter_unread_payload(&cluster, it));
+    let submit = cluster.invoke_as_operator("configuration submit --timeout 5s change.json");
+    submit.expect_error(1, "--demote").await;
+
+    cluster.start_node(node_id).unwrap();
+    cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
+    assert!(paths.iter().filter_map(find_unread_payload).count() >= 2);
+}
+
 /// Follows "Replace a node" in `docs/operate/reconfiguration.md`, while only node 3 has an entry intact.
 async fn replace_last_holder(is_removed_first: bool) {
     let (mut cluster, node_id) = (start_with_unread_entry().await, NodeId(3));

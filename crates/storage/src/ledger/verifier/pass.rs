@@ -9,7 +9,7 @@ use nuvale_types::Digest;
 use parking_lot::Mutex;
 
 use super::progress::VerifiedFiles;
-use super::{Challenge, PassState, VerificationError, VerificationProgress};
+use super::{PassState, VerificationError, VerificationProgress};
 use crate::file_id::FileId;
 use crate::ledger::pacer::{BACKGROUND_READ_BYTES, Interruption, StopSignal};
 use crate::ledger::{Ledger, SampledAnswer};
@@ -30,7 +30,7 @@ type RecordRead<'call> = &'call mut dyn FnMut(usize) -> Result<(), Interruption>
 pub(super) struct PassRunner {
     pub ledger: Arc<Ledger>,
     pub nonce: Digest,
-    pub challenge: Challenge,
+    pub size: u64,
     pub state: Arc<Mutex<PassState>>,
     pub stop: StopSignal,
     pub files: Arc<Mutex<VerifiedFiles>>,
@@ -55,16 +55,14 @@ impl PassRunner {
         // A commit is readable before it is written, and a full disk may never write it.
         let committed_end = ledger.index.read().committed_end;
         self.run_step(|_| Ok(ledger.log.wait_until_durable(committed_end)?))?;
-        if self.challenge.reads_whole_copy {
-            if let Some(name) = &self.saved_name {
-                let saved = self.run_step(|_| Ok(VerifiedFiles::load(ledger, name, nonce)?))?;
-                self.files.lock().replace_if_empty(saved);
-            }
-            let result = ledger.iter_stores().try_for_each(|store| self.verify_store(store));
-            self.save_files();
-            result?;
+        if let Some(name) = &self.saved_name {
+            let saved = self.run_step(|_| Ok(VerifiedFiles::load(ledger, name, nonce)?))?;
+            self.files.lock().replace_if_empty(saved);
         }
-        self.run_step(|record_read| match self.challenge.size {
+        let result = ledger.iter_stores().try_for_each(|store| self.verify_store(store));
+        self.save_files();
+        result?;
+        self.run_step(|record_read| match self.size {
             0 => Ok(SampledAnswer { digest: nonce, positions: Vec::new() }),
             size => ledger.get_reader().hash_samples(nonce, size, record_read),
         })
