@@ -3,6 +3,9 @@
 //! They are a sequence of groups, and then zeros. A group holds whole submissions: several that fit one
 //! chunk, or a single one of any length. So reading an entry decompresses about one chunk.
 //!
+//! An origin compresses each member's submissions apart from the others'. Otherwise a member could test a guess
+//! of another's payload by the length of a batch. Decoding accepts any grouping, as in logs of release 0.8.0.
+//!
 //! Encoding of a group: its uncompressed length (`u32`), the compressed length of each chunk (`u32`),
 //! then the chunks. A chunk is a [`nuvale_zstd`] frame of [`CHUNK_BYTES`], or of the group's remainder.
 
@@ -153,8 +156,21 @@ fn compute_min_length(byte_count: usize, submission_count: usize, entry_count: u
         .div_ceil(MAX_BATCH_EXPANSION)
 }
 
-/// Estimates from a sample of the submissions' entries, which costs far less than trying.
+/// The longest slices of `submissions` that each have one member.
+fn split_by_member(submissions: &[Submission]) -> impl Iterator<Item = &[Submission]> {
+    submissions.chunk_by(|left, right| left.stream().member_id == right.stream().member_id)
+}
+
+/// Whether compression may save an eighth of the bytes. No sample has the bytes of two members.
 pub(crate) fn is_compressible(submissions: &[Submission]) -> bool {
+    let get_length = |submission: &Submission| submission.encoded().len();
+    let compressible = split_by_member(submissions).filter(|it| has_few_byte_values(it));
+    8 * compressible.flatten().map(get_length).sum::<usize>()
+        > submissions.iter().map(get_length).sum()
+}
+
+/// Estimates from a sample of the submissions' entries, which costs far less than trying.
+fn has_few_byte_values(submissions: &[Submission]) -> bool {
     let entries = submissions.iter().map(|it| &it.encoded()[Submission::FIXED_BYTES..]);
     let total_bytes: usize = entries.clone().map(<[u8]>::len).sum();
     if total_bytes < SAMPLE_COUNT {
@@ -174,12 +190,15 @@ pub(crate) fn is_compressible(submissions: &[Submission]) -> bool {
 /// Appends the groups of `submissions`, whose encodings make up `bytes`, and the zeros to `output`.
 pub(crate) fn compress_submissions(submissions: &[Submission], bytes: &[u8], output: &mut Vec<u8>) {
     let (mut remaining, start) = (bytes, output.len());
-    let mut lengths = submissions.iter().map(|it| it.encoded().len()).peekable();
-    while let Some(mut length) = lengths.next() {
-        while let Some(next_length) = lengths.next_if(|next| length + next <= CHUNK_BYTES) {
-            length += next_length;
+    for member_submissions in split_by_member(submissions) {
+        let mut lengths = member_submissions.iter().map(|it| it.encoded().len()).peekable();
+        while let Some(mut length) = lengths.next() {
+            while let Some(next_length) = lengths.next_if(|next| length + next <= CHUNK_BYTES) {
+                length += next_length;
+            }
+            let group = remaining.split_off(..length).expect("bytes has each submission");
+            compress_group(group, output);
         }
-        compress_group(remaining.split_off(..length).expect("bytes has each submission"), output);
     }
     let entry_count = submissions.iter().map(|it| it.leaf_hashes().len()).sum();
     let min_length = compute_min_length(bytes.len(), submissions.len(), entry_count);

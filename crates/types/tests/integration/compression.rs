@@ -68,6 +68,37 @@ fn random_payloads_and_batches_of_format_version_1_stay_uncompressed() {
     assert!(error.to_string().contains("needs format_version 2"), "{error}");
 }
 
+fn compress_member_payloads(payloads: [&[u8]; 2]) -> VerifiedBatch {
+    static COMMITTEE: LazyLock<Committee> = LazyLock::new(|| build_committee(4, 2));
+    let sign_payload = |(member_id, payload)| {
+        let stream = StreamKey { member_id: MemberId(member_id), stream_id: StreamId(0) };
+        sign_submission(&COMMITTEE, stream, StreamHead::EMPTY, &[payload])
+    };
+    build_batch(&COMMITTEE, (0..).zip(payloads).map(sign_payload).collect()).compress(&COMMITTEE)
+}
+
+#[test]
+fn a_correct_guess_of_the_payload_of_another_member_changes_no_compressed_length() {
+    let [first, second] = [(); 2].map(|()| generate_text(2000));
+    let get_guess_length = |secret: &[u8]| {
+        let batch = compress_member_payloads([secret, &first]);
+        let location = batch.locate_submissions().remove(1);
+        assert_ne!(location.packing, Packing::Uncompressed);
+        location.range.len()
+    };
+    assert_eq!(get_guess_length(&first), get_guess_length(&second));
+}
+
+#[test]
+fn a_correct_guess_of_the_byte_values_of_another_member_does_not_decide_the_compression() {
+    let build_payload = |values: std::ops::Range<u8>| Vec::from_iter(values.cycle().take(2000));
+    let guess = build_payload(0..101);
+    for secret in [build_payload(0..101), build_payload(101..202)] {
+        let batch = compress_member_payloads([&secret, &guess]);
+        assert!(batch.encoded().len() < batch.get_uncompressed_bytes());
+    }
+}
+
 #[test]
 fn two_encodings_of_one_content_have_different_digests() {
     let submission = sign_payloads(&COMMITTEE, &[generate_text(5000)]);
