@@ -7,7 +7,8 @@ use std::time::Duration;
 use nuvale_consensus::{Envelope, Message};
 use nuvale_execution::LogRecord;
 use nuvale_simulator::{Change, Fault, Packet, Scenario, Simulation, StatePart, Violation};
-use nuvale_types::{Epoch, FormatVersion};
+use nuvale_test_support::expect_failure;
+use nuvale_types::{BlockTimeCalculator, Epoch, FormatVersion, Header};
 use rayon::prelude::*;
 
 const HOUR_MS: i64 = 3600 * 1000;
@@ -294,6 +295,68 @@ fn an_upgrade_follows_clocks_that_are_an_hour_behind_the_ledger() -> Result<(), 
         let decrease_ms = highest_ms as i64 - next_ms as i64;
         assert!((HOUR_MS - 60_000..HOUR_MS).contains(&decrease_ms), "{earlier_errors_ms:?}");
     }
+    Ok(())
+}
+
+/// T3: the blocks before the first close record have the highest header time so far.
+#[test]
+fn known_issue_faulty_nodes_date_no_entry_ahead_before_the_first_close_record()
+-> Result<(), Violation> {
+    let (faults, format_version) = (vec![Fault::Behaviors], FormatVersion::V1);
+    let mut simulation =
+        Simulation::new(Scenario { faults, format_version, ..Scenario::new(7, 0) });
+    let is_close_signature =
+        |packet: &Packet| matches!(packet.find_message(), Some(Message::CloseSignature { .. }));
+    simulation.set_packet_filter(move |_, _, packet| !is_close_signature(packet));
+    simulation.wait_for_convergence()?;
+    let leader = usize::from(simulation.get_status(0).leader_id.0);
+    for host in [leader, (leader + 1) % 7] {
+        simulation.corrupt_host(host)?;
+        simulation.set_behaviors(host, "misdate-blocks");
+    }
+    // The reports of both faulty hosts are among those that select a base.
+    simulation.set_packet_filter(move |sender, _, packet| match packet.find_message() {
+        Some(Message::Report(_)) => (sender + 7 - leader) % 7 < 5,
+        _ => !is_close_signature(packet),
+    });
+    simulation.run_for(Duration::from_secs(2))?;
+    simulation.submit_entries(0, leader, 1);
+    simulation.run_for(Duration::from_secs(20))?;
+    let host = (leader + 2) % 7;
+    assert_eq!(
+        (simulation.get_status(host).committed_size, simulation.get_closed_until_ms()),
+        (1, 0)
+    );
+    // The simulation's checker applies only the definition for the blocks after a close record.
+    let mut chain: Vec<Header> = Vec::new();
+    for record in simulation.get_log_records(host).iter().rev() {
+        if let LogRecord::Block(block) = record
+            && chain.last().is_none_or(|child| child.parent == block.id.digest)
+        {
+            chain.push(block.block.header);
+        }
+    }
+    let mut calculator = BlockTimeCalculator::default();
+    let mut blocks = chain.iter().rev().flat_map(|header| calculator.push_header(header, None));
+    let time_ms = blocks.find(|block| block.size == 1).unwrap().time_ms.unwrap();
+    expect_failure(time_ms <= simulation.get_wall_time_ms());
+    Ok(())
+}
+
+/// S8: a quorum has echoed the block, and no vote arrives for a minute.
+#[test]
+fn known_issue_a_block_that_commits_after_an_outage_has_a_recent_time() -> Result<(), Violation> {
+    let mut simulation = start_cluster(Scenario::new(7, 0))?;
+    simulation.set_packet_filter(|_, _, packet| {
+        !matches!(packet.find_message(), Some(Message::Votes(_)))
+    });
+    simulation.submit_entries(0, 0, 1);
+    simulation.run_for(Duration::from_secs(60))?;
+    assert_eq!(simulation.get_status(0).committed_size, 0);
+    let resumed_ms = simulation.get_wall_time_ms();
+    simulation.set_packet_filter(|_, _, _| true);
+    append_entry(&mut simulation)?;
+    expect_failure(simulation.get_block_times_ms()[0] + 10_000 >= resumed_ms);
     Ok(())
 }
 

@@ -55,6 +55,13 @@ fn only_the_whole_list_is_complete_among_selections_with_a_marker() {
     }
 }
 
+/// The remaining lines are also those of single receipts, which need no marker.
+#[test]
+fn known_issue_a_list_without_its_first_and_last_line_is_incomplete() {
+    let lines = write_range(0..5);
+    nuvale_test_support::expect_failure(!list_errors(&lines[1..4]).is_empty());
+}
+
 /// As releases 0.5.0 to 0.7.0 wrote it.
 fn write_list_without_counts(pages: &[Range<u64>]) -> Vec<String> {
     let mut lines = write_list(pages);
