@@ -9,6 +9,7 @@ mod plan;
 mod rebuild;
 mod refusal;
 mod report;
+mod revocations;
 mod survivors;
 
 pub use self::export::{Survivor, UnprovedLog, build_report};

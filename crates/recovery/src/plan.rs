@@ -8,6 +8,7 @@ use nuvale_types::{
 
 use crate::keys::{check_dropped_keys, check_promoted_counters, check_retired_keys};
 use crate::lost_history::{describe_loss, find_lost_history};
+use crate::revocations::check_revocations;
 use crate::survivors::Survivors;
 use crate::{
     CarriedBlocks, EditError, Equivocation, Named, RebuiltChain, Refusal, SurvivorReport,
@@ -120,6 +121,11 @@ pub fn plan_recovery(
         causes.push(UnprovedTail::DroppedEpoch(epoch));
         check_acceptance(&causes, options)?;
         check_dropped_keys(&known_epochs, epoch, &next)?;
+    }
+    // A plan cannot edit a pending change. The plan that ends its epoch is checked instead.
+    if next_step == NextStep::StartNodes {
+        let current = chain.epochs().current();
+        check_revocations(current, &next, &known_epochs, reports, !causes.is_empty())?;
     }
     if !causes.is_empty() {
         recovery.mark_unproved_tail();

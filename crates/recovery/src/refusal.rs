@@ -46,6 +46,17 @@ pub enum Refusal {
     )]
     KeptKeys { node_id: NodeId, cause: &'static str },
     #[error(
+        "the plan drops a change that has revoked or suspended these keys, so repeat it with --revoke, \
+         --rekey, --remove-key, --suspend or --remove:{0}"
+    )]
+    RevokedKeys(String),
+    #[error(
+        "the plan drops a change of members, and no input lists the resulting members: pass --cluster \
+         with a newer cluster.epochs.json, or make exactly that change, or pass --suspend member:ID \
+         for each of the members {0:?}, and resume their valid keys after the recovery"
+    )]
+    UnknownMemberChanges(Vec<u32>),
+    #[error(
         "the new epoch cannot start without standby node {0}, which may have lost its counter: add \
          its report, or give it new keys with --rekey"
     )]

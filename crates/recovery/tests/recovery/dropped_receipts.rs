@@ -174,7 +174,8 @@ impl Case {
             let mut results = first_node_ids
                 .filter(|id| *id != PREPARED_NODE_ID || self.are_epochs_known)
                 .map(plan_with_nodes);
-            let result = results.find(|it| !matches!(it, Err(Refusal::KeptKeys { .. })));
+            let result = results
+                .find(|it| !matches!(it, Err(Refusal::KeptKeys { .. } | Refusal::RevokedKeys(_))));
             let mut plan = (result.unwrap_or_else(|| panic!("{self:?}: all keys are refused")))
                 .unwrap_or_else(|refusal| panic!("{self:?}: {refusal}"));
             let header = &mut plan.recovery.header;

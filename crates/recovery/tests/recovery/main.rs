@@ -10,6 +10,7 @@ mod known_issues;
 mod locks;
 mod lost_boundaries;
 mod plans;
+mod revocations;
 mod skipped_epochs;
 mod stream_heads;
 

@@ -180,6 +180,8 @@ async fn backups_from_before_a_known_epoch_resume_the_ledger() {
         cluster.generate_part(&format!("{node_id}.toml"), &rotate).await;
         plan += &format!(" --rekey {node_id}.toml {node_id}.report");
     }
+    cluster.invoke_as_operator(&plan).expect_error(1, "of member 3").await;
+    plan += " --revoke member:3";
     let output = cluster.invoke_as_operator(&plan).run().await.expect_exit_code(0);
     assert!(output.stderr.contains("logs do not reach epoch 1"), "{}", output.stderr);
     cluster.sign_with_quorum("plan.json").await;
