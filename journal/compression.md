@@ -109,6 +109,26 @@ Damage now spoils a chunk and not one entry. An audit then names the first posit
 
 No append failed. Without compression that load needs about twice the disk's rate, so it was not run.
 
+## One member per group
+
+A group first held any members' submissions. A member who saw the lengths on the nodes' links could then [test guesses](bugs/bug-compressed-lengths-revealed-payloads.md) of another's payload.
+
+| Option | Result |
+|---|---|
+| No compression by default | 1.17 stored bytes per payload byte |
+| Pad each batch to a coarser length | A guess can move the length across a step, so it only takes more guesses |
+| Sort a batch by member first | Not tried. It would merge a member's submissions that others separate |
+| **End a group where the member changes** | Chosen. The format and the decoder are unchanged |
+
+The log's bytes per payload byte for `iso20022.toml` with a phase of 4 s, on 4 nodes of a busy machine, in one run each:
+
+| Rate | Before | After |
+|---|---|---|
+| 3,000/s | 0.41 | 0.53 |
+| 30,000/s | 0.30 | 0.35 |
+
+The peak was not measured again. A message that is alone in its group takes 0.59, which bounds the cost.
+
 ## Tests
 
 Many process tests filled a segment, a disk or a link with a repeated byte. Compression would have weakened them without failing them, so at first all test clusters ran with `--no-compression`, unlike a real one.
