@@ -1,0 +1,35 @@
+# Open limits of times and saved lists
+
+Four wrong answers remain. Each has a test that is expected to fail. The first two have an argument that no design avoids them, and no code was tried for the others.
+
+## A list without its first and last lines
+
+A receipt must verify offline by itself, and a file may hold any selection of receipts. Each line of a list has all that its receipt has. So whoever holds a list can make the very file that a member has who saved only the
+middle receipts, and `verify` must accept that file. A signature of the list's count does not help, because it is removed with those lines. Only a reader who demands such a signature can notice, which is what a statement is for.
+
+Test: `known_issue_a_list_without_its_first_and_last_line_is_incomplete`.
+
+## A block that commits after an outage keeps its time
+
+A quorum has locked a block and voted for it. In one run the leader collects the votes, gives a client its receipt, and is cut off. In another the votes are lost. The other nodes see the same in both. The first run forbids a time after
+that receipt's, which could move the entry past a cutoff. So the block keeps its time in the second too. The time is still true in one sense: a quorum held the entry at most 10 s later.
+
+Test: `known_issue_a_block_that_commits_after_an_outage_has_a_recent_time`.
+
+## The only reachable node postdates a fetched receipt
+
+Every later certificate proves an entry too. A client that reaches `f` nodes or fewer has no honest answer to compare with.
+
+| Option | Why it is not done |
+|---|---|
+| Refuse the receipt | No receipt could be fetched while most nodes are down, although its proof of inclusion is valid |
+| Require linked headers down to the entry's block, and refuse only otherwise | The likely fix. Nodes send them only within 250 ms of the certificate, so an honest receipt after an outage would be refused until they send longer chains |
+
+Test: `known_issue_the_only_reachable_node_cannot_postdate_a_receipt`.
+
+## Entries are dated ahead before an upgraded ledger's first close record
+
+Those blocks have the highest header time so far, because 0.7.0 exported that. Another definition would change those exports. Without an echo round, `k` faulty reports force a block that is dated ahead, so no rule for votes keeps it out.
+A leader could hold back entries until the first close record, but a faulty one would not, and its block would be forced as well.
+
+Test: `known_issue_faulty_nodes_date_no_entry_ahead_before_the_first_close_record`.
