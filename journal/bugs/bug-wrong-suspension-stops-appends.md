@@ -8,6 +8,6 @@
 
 **Fix:** That fix was reverted.
 
-**Cost:** The earlier bug is open again.
+**Cost:** The earlier bug was open again, until a fix that uses no duration.
 
 **Test:** None, because the code is removed.

@@ -48,6 +48,8 @@ pub enum Input {
     WallClockOffset {
         offset_ms: i64,
     },
+    /// B1: the machine was suspended, which the monotonic time omits. It precedes the new `WallClockOffset`.
+    HostSuspended,
     /// B6: a client waits for the next commit, or for an anchor.
     RequestBlock,
     /// T1: a client waits for a close record. It repeats the request, which holds for one round of signatures.

@@ -19,6 +19,14 @@ impl Simulation {
         self.environment.checker.clocks.record_error(index, error_ms, max_wrong_count);
     }
 
+    /// Suspends all machines: their wall clocks advance by `duration_ms`, and the simulation's time does not.
+    pub fn suspend_hosts(&mut self, duration_ms: u64) {
+        for index in 0..self.hosts.len() {
+            self.hosts[index].suspension_ms += duration_ms;
+            self.set_clock_error(index, self.hosts[index].clock_error_ms + duration_ms as i64);
+        }
+    }
+
     /// T1: as when a client waits for `until_ms`, for one second.
     pub fn request_close(&mut self, index: HostIndex, until_ms: u64) {
         for repetition in 0..5 {

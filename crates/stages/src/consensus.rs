@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use nuvale_consensus::{Input, NodeState, Output, StateMachine, Status, Timestamp};
+use nuvale_consensus::{
+    Input, MAX_CLOCK_OFFSET_MS, NodeState, Output, StateMachine, Status, Timestamp,
+};
 use nuvale_flow::peer::{ConnectionId, InputQueue};
 
 /// How long a stopping node keeps running, so that the next view starts with its help.
@@ -19,6 +21,10 @@ pub trait ConsensusHost {
     fn read_time(&self) -> Timestamp;
     /// How far the wall clock is ahead of [`ConsensusHost::read_time`].
     fn measure_wall_offset_ms(&self) -> i64;
+    /// The total time for which the machine was suspended, which [`ConsensusHost::read_time`] omits.
+    fn measure_suspension_ms(&self) -> u64 {
+        0
+    }
     /// The number of committed entries that clients can read.
     fn get_readable_size(&self) -> u64;
     fn observe_input(&mut self, _input: &Input) {}
@@ -34,6 +40,7 @@ pub struct ConsensusStage<Machine: ?Sized, Permit> {
     serving_gate: ServingGate,
     /// What the replica was last told.
     wall_offset_ms: i64,
+    suspension_ms: u64,
     stop_at: Option<Timestamp>,
 }
 
@@ -44,6 +51,7 @@ impl<Machine: StateMachine + ?Sized, Permit> ConsensusStage<Machine, Permit> {
             peer_inputs: InputQueue::default(),
             serving_gate: ServingGate::default(),
             wall_offset_ms: 0,
+            suspension_ms: 0,
             stop_at: None,
         }
     }
@@ -81,6 +89,12 @@ impl<Machine: StateMachine + ?Sized, Permit> ConsensusStage<Machine, Permit> {
         host: &mut Host,
     ) -> Result<Status, Host::Error> {
         let offset_ms = host.measure_wall_offset_ms();
+        // It is measured second, so that `offset_ms` includes no suspension that the replica does not know.
+        let suspension_ms = host.measure_suspension_ms();
+        if suspension_ms > self.suspension_ms + MAX_CLOCK_OFFSET_MS {
+            self.suspension_ms = suspension_ms;
+            self.handle_input(Input::HostSuspended, host)?;
+        }
         if offset_ms.abs_diff(self.wall_offset_ms) > WALL_CLOCK_TOLERANCE_MS {
             self.wall_offset_ms = offset_ms;
             self.handle_input(Input::WallClockOffset { offset_ms }, host)?;

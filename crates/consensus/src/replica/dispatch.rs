@@ -58,6 +58,7 @@ impl Replica {
             Input::WallClockOffset { offset_ms } => {
                 self.environment.clock.set_own_offset(offset_ms, &self.config, now)
             }
+            Input::HostSuspended => self.environment.clock.discard_peer_clocks(),
             Input::RequestBlock => self.request_block(),
             Input::RequestClose { until_ms } => self.request_close(until_ms),
             Input::Shutdown => {

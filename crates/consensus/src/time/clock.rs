@@ -123,6 +123,11 @@ impl ClusterClock {
         self.adopt_median(config, now);
     }
 
+    /// After a suspension, all offsets from the monotonic time are outdated. The node needs a new median, as at its start.
+    pub fn discard_peer_clocks(&mut self) {
+        *self = Self { own_offset_ms: self.own_offset_ms, ..Self::default() };
+    }
+
     pub fn is_announcement_due(&self, now: Timestamp) -> bool {
         now >= self.announce_at
     }

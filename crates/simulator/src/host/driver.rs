@@ -56,6 +56,10 @@ impl ConsensusHost for Turn<'_> {
         self.host.consensus_time.get()
     }
 
+    fn measure_suspension_ms(&self) -> u64 {
+        self.host.suspension_ms
+    }
+
     fn measure_wall_offset_ms(&self) -> i64 {
         START_TIME.as_millis() as i64 - self.host.clock_offset.as_millis() as i64
             + self.host.clock_error_ms

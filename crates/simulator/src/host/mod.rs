@@ -121,6 +121,7 @@ pub(crate) struct Host {
     pub clock_offset: Duration,
     /// How far the wall clock is ahead.
     pub clock_error_ms: i64,
+    pub suspension_ms: u64,
     /// The latest time that the consensus stage has read, which includes the CPU time of its turn.
     consensus_time: Cell<Timestamp>,
     process: Option<Process>,
@@ -151,6 +152,7 @@ impl Host {
             saved_committee: environment.checker.get_newest_committee().clone(),
             plans: None,
             clock_error_ms: environment.random.draw_index(0..200) as i64,
+            suspension_ms: 0,
             clock_offset: START_TIME + environment.random.draw_duration(1..10_000_000),
             consensus_time: Cell::default(),
             process: None,

@@ -298,6 +298,28 @@ fn an_upgrade_follows_clocks_that_are_an_hour_behind_the_ledger() -> Result<(), 
     Ok(())
 }
 
+/// B1: an entry arrives before the nodes hear each other's clocks again.
+#[test]
+fn a_suspension_backdates_no_entry() -> Result<(), Violation> {
+    for (node_count, duration_ms) in [(4, 20_000), (7, 20_000), (7, HOUR_MS as u64)] {
+        let mut simulation = start_cluster(Scenario::new(node_count, 0))?;
+        close_range(&mut simulation, 0)?;
+        simulation.set_packet_filter(|_, _, packet| {
+            !matches!(packet.find_message(), Some(Message::Clock(_)))
+        });
+        simulation.run_for(Duration::from_millis(10))?;
+        simulation.suspend_hosts(duration_ms);
+        let submitted_ms = simulation.get_wall_time_ms() + duration_ms;
+        simulation.submit_entries(0, 0, 1);
+        simulation.run_for(Duration::from_millis(100))?;
+        simulation.set_packet_filter(|_, _, _| true);
+        simulation.run_for(Duration::from_secs(5))?;
+        let time_ms = simulation.get_block_times_ms()[0];
+        assert!(time_ms + 500 >= submitted_ms, "{time_ms} precedes {submitted_ms}");
+    }
+    Ok(())
+}
+
 /// T3: the blocks before the first close record have the highest header time so far.
 #[test]
 fn known_issue_faulty_nodes_date_no_entry_ahead_before_the_first_close_record()
