@@ -10,6 +10,7 @@ use nuvale_types::{
     ClientRole, Digest, Entry, MemberId, NodeId, Position, Receipt, VerifiedCertificate,
 };
 
+use super::entry_query::CertificateChoice;
 use super::query::{PageRequest, Query, VerifiedPage};
 use super::timeliness::verify_timeliness;
 use super::times::require_size;
@@ -293,6 +294,10 @@ impl Query for SelectionQuery {
         if positions.end - positions.start == entry_count
             || self.confirm_count(client, origin, positions.clone(), entry_count).await?
         {
+            if !page.is_at_tip && page.end_position < request.range_end {
+                let choice = CertificateChoice::Earliest;
+                client.inspect_stream_page(origin, &page.receipts, request.max_count, choice);
+            }
             Box::pin(self.confirm_times(client, &mut page)).await?;
             return Ok(page);
         }

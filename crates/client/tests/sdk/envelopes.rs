@@ -77,6 +77,30 @@ async fn no_node_can_omit_or_substitute_an_entry() {
 }
 
 #[tokio::test]
+async fn a_search_leaves_a_node_that_sends_short_pages() {
+    for is_inbox in [true, false] {
+        let mock = MockCluster::start().await;
+        for _ in 0..8 {
+            commit_payments(&mock).await;
+        }
+        let mut faulty_ledger = mock.lock_ledger().clone();
+        (faulty_ledger.page_length, mock.lock_ledger().page_length) = (1, 1000);
+        mock.set_behavior(0, Behavior::Serve(std::sync::Arc::new(faulty_ledger.into())));
+        let client = build_client_of_node(&mock, 0);
+        let mut reader = match is_inbox {
+            true => client.read_inbox(MemberId(0), Position(0), TimeRange::default()),
+            false => client.find_by_reference("even", TimeRange::default()),
+        };
+        let mut page_lengths = Vec::new();
+        while let length @ 1.. = reader.next_page(1000).await.unwrap().len() {
+            page_lengths.push(length);
+        }
+        assert_eq!(page_lengths.iter().sum::<usize>(), 120);
+        assert!(page_lengths.len() <= 30, "{page_lengths:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_pinned_node_that_omits_an_entry_fails_the_read() {
     let mock = MockCluster::start().await;
     commit_payments(&mock).await;
