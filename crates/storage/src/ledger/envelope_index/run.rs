@@ -206,27 +206,27 @@ impl Run {
     }
 
     /// Calls `accept` with the first `max_count` of `positions` of each of `terms`, which are of one group.
+    /// It may return a lower end for `positions`.
     pub fn visit_positions(
         &self,
         source: PageSource,
         terms: &RangeInclusive<Term>,
         positions: &Range<u64>,
         max_count: usize,
-        mut accept: impl FnMut(u64),
+        mut accept: impl FnMut(u64) -> Option<u64>,
     ) -> Result<(), StorageError> {
         let terms = self.get_stored_term(*terms.start())..=self.get_stored_term(*terms.end());
         if !self.may_have_term(source, *terms.start())? {
             return Ok(());
         }
-        let mut next_term = Some(*terms.start());
+        let (mut next_term, mut end) = (Some(*terms.start()), positions.end);
         while let Some(term) = next_term.take() {
             let mut count = 0;
             self.visit_postings(source, Posting { term, position: positions.start }, |posting| {
-                let is_match =
-                    posting.term == term && posting.position < positions.end && count < max_count;
+                let is_match = posting.term == term && posting.position < end && count < max_count;
                 if is_match {
                     count += 1;
-                    accept(posting.position);
+                    end = accept(posting.position).unwrap_or(end);
                 } else if term < *terms.end() {
                     let successor = Term { party: term.party + 1, ..term };
                     next_term = Some(posting.term.max(successor)).filter(|it| terms.contains(it));

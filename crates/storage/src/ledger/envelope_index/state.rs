@@ -163,9 +163,9 @@ impl EnvelopeIndex {
         for run in select_runs(&runs, &positions) {
             run.visit_positions(source, &terms, &positions, max_count, |position| {
                 found.push(position);
-                if found.len() > 2 * max_count {
-                    keep_lowest(&mut found, max_count);
-                }
+                (found.len() > 2 * max_count).then(|| keep_lowest(&mut found, max_count))?;
+                // The remaining parties' postings from there on cannot be among the first.
+                found.last().copied().filter(|_| found.len() == max_count)
             })?;
             keep_lowest(&mut found, max_count);
             if found.len() == max_count {

@@ -1,7 +1,9 @@
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use nuvale_types::envelope::KeyDigest;
+use nuvale_types::fixtures::build_committee;
 use nuvale_types::{Digest, MemberId};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -10,6 +12,7 @@ use super::merge::Merge;
 use super::posting::{Posting, Term};
 use super::run::{PageCache, PageSource, Run};
 use super::run_writer::RunWriter;
+use super::state::EnvelopeIndex;
 
 fn build_key_term(index: u64) -> Term {
     Term::from_key(MemberId(0), &KeyDigest::compute(MemberId(0), &index.to_string()))
@@ -56,7 +59,11 @@ fn a_merged_run_of_three_levels_answers_like_a_sorted_list() {
         let start = position.saturating_sub(random.random_range(0..20_000));
         let positions = start..start + random.random_range(0..30_000);
         let mut found = Vec::new();
-        run.visit_positions(source, &terms, &positions, usize::MAX, |it| found.push(it)).unwrap();
+        let accept = |position| {
+            found.push(position);
+            None
+        };
+        run.visit_positions(source, &terms, &positions, usize::MAX, accept).unwrap();
         let first_index = postings.partition_point(|it| it.term < *terms.start());
         let expected = postings[first_index..].iter().take_while(|it| terms.contains(&it.term));
         assert!(
@@ -83,4 +90,35 @@ fn the_filter_spares_nearly_all_reads_for_absent_keys() {
     (50_000..50_500).for_each(|index| search_key(index, true).unwrap());
     let read_count = (100_000..200_000).filter(|index| search_key(*index, false).is_err()).count();
     assert!(read_count < 150, "{read_count}");
+}
+
+#[test]
+fn a_search_of_all_parties_does_not_read_a_full_result_for_each() {
+    const PARTY_COUNT: u64 = 100;
+    const MAX_COUNT: u64 = 8192;
+    let (directory, size) = (tempfile::tempdir().unwrap(), PARTY_COUNT * MAX_COUNT);
+    let reference = Term::from_reference("shared");
+    let mut writer = RunWriter::create(directory.path(), 0..size, Digest::ZERO, 0).unwrap();
+    for party in 0..PARTY_COUNT {
+        let term = reference.with_party(MemberId(party as u32));
+        for position in (party..size).step_by(PARTY_COUNT as usize) {
+            writer.push_posting(Posting { term, position }).unwrap();
+        }
+    }
+    let run = Arc::new(writer.finish().unwrap());
+    let state = nuvale_execution::CommittedState::new(build_committee(4, 1));
+    let index = EnvelopeIndex::new(size, state.epochs().get_envelope_format());
+    index.tables.write().runs = vec![run.clone()].into();
+    index.tables.write().update_gaps();
+
+    let read_count = AtomicU64::new(0);
+    let count_read = || {
+        read_count.fetch_add(1, Ordering::Relaxed);
+        true
+    };
+    let terms = reference.get_group_range();
+    let found = index.list_first_positions(terms, 0..size, MAX_COUNT as usize, &count_read);
+    assert!(found.unwrap().into_iter().eq(0..MAX_COUNT));
+    let (read_count, page_count) = (read_count.into_inner(), run.header.page_count);
+    assert!(read_count < page_count / 2, "read {read_count} of {page_count} pages");
 }
