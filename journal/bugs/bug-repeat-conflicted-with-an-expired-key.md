@@ -12,4 +12,4 @@ The background search has its own thread, so a hung archive no longer delays the
 
 **Cost:** One thread per node. A key that a member has appended twice within the window, bypassing the SDKs, now names its last entry.
 
-**Tests:** `the_first_answer_after_a_start_has_no_expired_use_of_a_key`, and `a_key_counts_for_over_seven_days_and_then_expires`, which no longer waits for the right answer.
+**Tests:** `the_first_answer_after_a_start_has_no_expired_use_of_a_key`, and `a_key_counts_for_over_seven_days_and_then_expires`, which no longer waits for the right answer. `runs_are_written_while_the_search_for_the_key_window_hangs` shows the separate thread.

@@ -10,4 +10,4 @@
 
 **Cost:** Rust's `encode_entry` no longer reports an unknown recipient. The append does.
 
-**Test:** `a_revoked_recipient_gets_no_new_entry_and_repeats_keep_their_receipts`.
+**Tests:** `a_revoked_recipient_gets_no_new_entry_and_repeats_keep_their_receipts`, and `a_bulk_repeat_to_a_revoked_member_takes_no_request_per_entry`.

@@ -49,3 +49,12 @@ def test_an_earlier_refusal_of_the_key_is_no_verdict_in_an_outage(cluster):
         cluster.processes[node_id].send_signal(signal.SIGSTOP)
     with pytest.raises(nuvale.OutcomeUnknownError):
         client.append_once(b"payment", "first")
+
+
+def test_a_bulk_request_without_a_quorum_fails_before_its_entries_are_queued(cluster):
+    for node_id in (1, 2, 3):
+        cluster.stop_process(node_id)
+    gateway = Gateway(cluster, timeout_s=1).start_process()
+    # A queued entry would get 504, after those of all earlier requests.
+    response = post_records(gateway, {"a": b"1", "b": b"2"})
+    assert response.parse_error()[::2] == (503, "unknown")

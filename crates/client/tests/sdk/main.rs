@@ -9,6 +9,8 @@ mod envelopes;
 mod epoch_file;
 mod freshness;
 mod keyed_model;
+mod keyed_requests;
+mod known_issues;
 mod linked_headers;
 mod mock;
 mod new_keys;

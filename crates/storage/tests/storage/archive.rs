@@ -5,6 +5,7 @@ mod catch_up;
 mod concurrent_readers;
 mod copies;
 mod discovery;
+mod envelope_index;
 mod foreign_objects;
 mod format_versions;
 mod identity;

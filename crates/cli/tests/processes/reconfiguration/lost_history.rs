@@ -18,7 +18,7 @@ pub const LOST_ENTRY_COUNT: usize = 1500;
 const KEPT_PAYLOAD: &str = "after the lost entries";
 
 /// Nodes 0 and 1 survive while they still fetch their history. Nodes 4 and 5 are new.
-async fn recover_with_lost_history() -> TestCluster {
+pub async fn recover_with_lost_history() -> TestCluster {
     lose_history(TestCluster::start(4).await).await
 }
 

@@ -8,7 +8,14 @@ use nuvale_types::fixtures::derive_host_key;
 use nuvale_types::merkle::{Frontier, SubtreeSource};
 use nuvale_types::{Digest, Entry, EntryCounts, MemberId, NodeId, Position};
 
-use super::MockLedger;
+use super::{MockCluster, MockLedger};
+
+impl MockCluster {
+    /// The node then states in each key lookup that a writer has requested a turn.
+    pub fn set_turn_request_id(&self, node_index: usize, request_id: u64) {
+        *self.nodes[node_index].turn_request_id.lock() = Some(request_id);
+    }
+}
 
 impl MockLedger {
     fn iter_split_entries(&self) -> impl Iterator<Item = (u64, Entry)> {
@@ -99,7 +106,8 @@ impl MockLedger {
     }
 
     /// For member 0.
-    pub fn find_keys(&self, request: proto::FindKeysRequest) -> proto::FindKeysResponse {
+    pub fn find_keys(&mut self, request: proto::FindKeysRequest) -> proto::FindKeysResponse {
+        self.key_lookups.push(request.clone());
         let max_length = if request.is_length_exact { request.min_length } else { u64::MAX };
         let entries =
             Vec::from_iter(self.iter_split_entries().map(|(_, entry)| entry).filter(|entry| {

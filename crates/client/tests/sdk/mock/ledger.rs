@@ -25,6 +25,11 @@ pub struct MockLedger {
     pub page_length: usize,
     /// Whether the answer to a request has only the newest certificate.
     pub postdates_selection: fn(&proto::SelectEntriesRequest) -> bool,
+    /// Each of this many submissions on their stream's head is preceded by an entry of another process.
+    pub competing_entry_count: usize,
+    /// The payloads of the submissions that were not on their stream's head.
+    pub skipped_bytes: usize,
+    pub key_lookups: Vec<proto::FindKeysRequest>,
     leaves: Vec<Content>,
     /// Of each submission, with the size that it commits.
     certificates: Vec<(u64, Bytes)>,
@@ -40,6 +45,9 @@ impl MockLedger {
             tree,
             page_length: PAGE_LENGTH,
             postdates_selection: |_| false,
+            competing_entry_count: 0,
+            skipped_bytes: 0,
+            key_lookups: Vec::new(),
             leaves: Vec::new(),
             certificates: Vec::new(),
             blocks: Vec::new(),
@@ -89,7 +97,16 @@ impl MockLedger {
         &mut self,
         submission: &Submission,
     ) -> Result<u64, proto::RefusalReason> {
-        let head = self.chain.state.streams().get_head(submission.stream());
+        let get_head = |ledger: &Self| ledger.chain.state.streams().get_head(submission.stream());
+        if self.competing_entry_count > 0 && submission.header().previous == get_head(self) {
+            let remaining_count = std::mem::take(&mut self.competing_entry_count) - 1;
+            self.commit_entries(submission.stream(), &["competing".into()]);
+            self.competing_entry_count = remaining_count;
+        }
+        let head = get_head(self);
+        if submission.header().previous != head {
+            self.skipped_bytes += submission.iter_payloads().map(|it| it.len()).sum::<usize>();
+        }
         if submission.first_sequence() < head.next_sequence {
             return Err(proto::RefusalReason::SequenceUsed);
         }

@@ -1,5 +1,7 @@
 //! Tests of the known issues of archives, each of which is expected to fail.
 
+mod envelope_index;
+
 use nuvale_test_support::expect_failure;
 
 use super::backups::commit_missing_blocks;

@@ -1,0 +1,143 @@
+//! Tests of the known issues of payments, each of which is expected to fail.
+//!
+//! On a slow machine, a client may leave a faulty node by chance. Such a test is correct only if all its attempts are.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use nuvale_api::proto::RefusalReason;
+use nuvale_client::{AppendError, ClientOptions, Envelope, NodeId, StreamOptions};
+use nuvale_test_support::expect_failure;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::keyed_requests::*;
+use crate::mock::{Behavior, MockCluster, STREAM};
+
+const ATTEMPT_COUNT: usize = 20;
+
+async fn passes_all_attempts(run_attempt: impl AsyncFn(usize) -> bool) -> bool {
+    for attempt_index in 0..ATTEMPT_COUNT {
+        if !run_attempt(attempt_index).await {
+            return false;
+        }
+    }
+    true
+}
+
+/// The busy writer yields for 200 ms, and the other's submissions take 1 s to commit.
+#[tokio::test]
+async fn a_writer_with_slow_commits_gets_its_turn_beside_a_busy_one() {
+    let mock = MockCluster::start().await;
+    mock.set_behavior(3, Behavior::DelayReceipts(Duration::from_secs(1)));
+    let (pinned_node, timeout) = (Some(NodeId(3)), Duration::from_secs(5));
+    let slow_client =
+        mock.build_client_with(ClientOptions { pinned_node, timeout, ..Default::default() });
+    let (slow_writer, busy_writer) =
+        (slow_client.open_keyed_writer().await.unwrap(), open_writer(&mock).await);
+    let append_continuously = async {
+        for key in 0.. {
+            busy_writer.append(&build_envelope(key), PAYLOAD).await.unwrap();
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let append_slowly = passes_all_attempts(async |index| {
+        let result = slow_writer.append(&build_envelope(format!("slow {index}")), PAYLOAD).await;
+        assert!(matches!(result, Ok(_) | Err(AppendError::Unknown(_))), "{result:?}");
+        result.is_ok()
+    });
+    tokio::select! {
+        () = append_continuously => unreachable!(),
+        is_correct = append_slowly => expect_failure(is_correct),
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_loses_races_for_the_head_stays_within_the_members_allowance() {
+    // Above this many skipped bytes, nodes refuse the member's submissions.
+    const ALLOWANCE_BYTES: usize = 8 << 20;
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().competing_entry_count = 16;
+    let (writer, payload) = (open_writer(&mock).await, vec![1; 50_000]);
+    let outcomes = (0..50).map(async |key| writer.append(&build_envelope(key), &payload).await);
+    assert!(join_all(outcomes).await.into_iter().all(|outcome| !outcome.unwrap().is_repeat));
+    expect_failure(mock.lock_ledger().skipped_bytes <= ALLOWANCE_BYTES);
+}
+
+/// The entries fill the writer's 32 MiB three times. A slow machine only lengthens the wait.
+#[tokio::test]
+async fn concurrent_keyed_appends_end_at_their_timeout_in_an_outage() {
+    const TIMEOUT: Duration = Duration::from_secs(1);
+    let mock = MockCluster::start().await;
+    let writer = build_client(&mock, TIMEOUT).open_keyed_writer().await.unwrap();
+    mock.set_all_behaviors(&Behavior::Refuse(RefusalReason::Retry));
+    let (payload, start_time) = (vec![1; 60_000], Instant::now());
+    let outcomes = (0..1800).map(async |key| writer.append(&build_envelope(key), &payload).await);
+    assert!(join_all(outcomes).await.iter().all(Result::is_err));
+    expect_failure(start_time.elapsed() < 2 * TIMEOUT);
+}
+
+#[tokio::test]
+async fn a_bulk_repeat_of_alternating_entries_takes_no_read_per_entry() {
+    const REPEAT_COUNT: usize = 100;
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().page_length = 2 * REPEAT_COUNT;
+    commit_keys(&mock, 0..2 * REPEAT_COUNT);
+    repeat_keys(&open_writer(&mock).await, (0..2 * REPEAT_COUNT).step_by(2)).await;
+    expect_failure(list_read_sequences(&mock).len() < REPEAT_COUNT / 2);
+}
+
+#[tokio::test]
+async fn a_lone_writer_stops_yielding_to_requests_that_one_node_invents() {
+    const APPEND_COUNT: u64 = 8;
+    let run_attempt = async |_| {
+        let mock = MockCluster::start().await;
+        let writer = open_writer(&mock).await;
+        for key in 0..APPEND_COUNT {
+            mock.set_turn_request_id(0, key);
+            writer.append(&build_envelope(key), PAYLOAD).await.unwrap();
+        }
+        // A lookup without keys waits for another writer's entry.
+        let lookups = mock.lock_ledger().key_lookups.clone();
+        let has_yielded_at =
+            |length| lookups.iter().any(|it| it.key_digests.is_empty() && it.min_length > length);
+        !has_yielded_at(APPEND_COUNT / 2)
+    };
+    expect_failure(passes_all_attempts(run_attempt).await);
+}
+
+/// An old entry may be in an unreachable archive.
+#[tokio::test]
+async fn a_node_that_states_an_old_head_makes_no_idle_writer_read_an_old_entry() {
+    let run_attempt = async |_| {
+        let mock = MockCluster::start().await;
+        let writer = open_writer(&mock).await;
+        writer.append(&build_envelope("first"), PAYLOAD).await.unwrap();
+        commit_keys(&mock, 1..10);
+        mock.set_behavior(0, Behavior::OutdateKeys);
+        let outcome = writer.append(&build_envelope("new"), PAYLOAD).await.unwrap();
+        assert_eq!(outcome.entry.sequence, 10);
+        !list_read_sequences(&mock).contains(&1)
+    };
+    expect_failure(passes_all_attempts(run_attempt).await);
+}
+
+#[tokio::test]
+async fn a_numbered_entry_that_becomes_inadmissible_in_flight_ends_before_its_timeout() {
+    let mock = MockCluster::start().await;
+    let client = build_client(&mock, LONG_TIMEOUT);
+    let options = StreamOptions { accepts_envelopes: true, ..Default::default() };
+    let writer = client.open_stream(STREAM.stream_id, options).await.unwrap();
+    let envelope = Envelope { idempotency_key: None, ..build_envelope("") };
+    let stored = client.encode_entry(&envelope, PAYLOAD.into()).await.unwrap();
+    mock.set_all_behaviors(&Behavior::Refuse(RefusalReason::Retry));
+    let outcome = writer.append(stored);
+    while (0..4).all(|node_index| mock.get_submission_count(node_index) == 0) {
+        tokio::task::yield_now().await;
+    }
+    let mut configuration = mock.genesis.clone();
+    configuration.members.pop();
+    mock.lock_ledger().change_configuration(configuration);
+    mock.set_all_behaviors(&Behavior::RefuseInadmissibleEntries);
+    client.refresh_epochs().await.unwrap();
+    expect_failure(timeout(Duration::from_secs(3), outcome).await.is_ok());
+}
