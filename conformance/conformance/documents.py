@@ -69,6 +69,7 @@ def verify_file(verifier: Verifier, file: Iterable[bytes]) -> Summary:
             if "sequence" in document:
                 stream = document["member_id"], document["stream_id"]
                 checker.record_line(line, stream, document["sequence"])
+                checker.record_position(document["position"])
                 indexes[stream].add(document["sequence"])
     require(not leaves, "no checkpoint line follows the leaves of a read")
     checker.check_completeness()

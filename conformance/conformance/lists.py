@@ -14,6 +14,11 @@ def describe_indexes(stream: Stream) -> str:
     return "positions" if stream is None else f"(member, stream) {stream}, sequence numbers"
 
 
+def parse_marker_value(marker: bytes, line: bytes) -> int | None:
+    match = re.match(marker + b"([ \t]*)", line)
+    return int(b"0" + match[1].translate(bytes.maketrans(b" \t", b"01")), 2) if match else None
+
+
 @dataclass
 class Run:
     """Lines of one stream whose indexes are consecutive, apart from marked gaps."""
@@ -34,18 +39,29 @@ class ListChecker:
     runs: dict[Stream, list[Run]] = field(default_factory=dict)
     unindexed_count: int | None = None
     """The lines so far of an open list without indexes."""
+    inbox_resume_position: int | None = None
+    """Where that list can continue, if it is an inbox that lacks no line so far."""
+
+    def record_position(self, position: int) -> None:
+        """Call it after `record_line` for a receipt."""
+        if self.inbox_resume_position is not None:
+            self.inbox_resume_position = position + 1
 
     def record_line(self, line: bytes, stream: Stream, index: int | None) -> None:
         """Only the `checkpoint` line of a read has no `index`."""
         runs, is_start = self.runs.setdefault(stream, []), line.startswith(b" \t ")
-        match = re.match(b"\t \t([ \t]*)", line)
-        digits = match[1].translate(bytes.maketrans(b" \t", b"01")) if match else b""
-        preceding_count = int(b"0" + digits, 2) if match else None
+        preceding_count = parse_marker_value(b"\t \t", line)
         if self.unindexed_count is not None or line.startswith(b" \t  "):
-            require(
-                not is_start or self.unindexed_count is None,
-                "a list is incomplete: it lacks its end",
-            )
+            if is_start:
+                inbox_start = parse_marker_value(b" \t  \t", line)
+                is_resumed = inbox_start is not None and inbox_start == self.inbox_resume_position
+                require(
+                    is_resumed or self.unindexed_count is None,
+                    "a list is incomplete: it lacks its end",
+                )
+                self.unindexed_count, self.inbox_resume_position = 0, inbox_start
+            elif parse_marker_value(b"\t\t\t", line) != self.unindexed_count:
+                self.inbox_resume_position = None
             count, is_end = self.unindexed_count or 0, line.rstrip().endswith(b" \t }")
             require(
                 not is_end or (preceding_count or 0) == count,

@@ -105,7 +105,7 @@ pub async fn read_inbox(
             build_range_header(times),
             format_selection(&gateway, client.read_inbox(member_id, from, times), count),
         );
-        let pages = mark_list_with(ListWriter::without_indexes(), parts);
+        let pages = mark_list_with(ListWriter::for_inbox(from), parts);
         return Ok((header, stream_pages(&gateway, connection, pages).await?).into_response());
     }
     // A refusal gets its status, and the response starts while the inbox has no new entry.

@@ -136,6 +136,31 @@ def test_joined_responses_get_one_verdict(
     assert set(verdicts) == {False, True}
 
 
+def test_a_resumed_inbox_verifies_only_if_it_lacks_no_line(
+    verifiers: Verifiers, gateway: Gateway, stream_id: int
+) -> None:
+    recipient = Gateway(gateway.cluster, gateway.cluster.get_key_file(1)).start_process()
+    # Every other entry is not in the inbox, so its positions have gaps.
+    paths = [f"/streams/{stream_id}/entries/{it}?to={1 + it % 2}" for it in range(14)]
+    positions = [gateway.send_request("PUT", it, b"a").parse_positions()[0] for it in paths][::2]
+
+    def fetch_inbox(start: int) -> list[bytes]:
+        return recipient.send_request("GET", f"/inbox?from={start}").body.splitlines(keepends=True)
+
+    def is_valid(lines: list[bytes]) -> bool:
+        return verifiers.verify_text(b"".join(lines)) is not None
+
+    first = fetch_inbox(positions[0])
+    lines = first[:3] + fetch_inbox(positions[2] + 1)[:3] + fetch_inbox(positions[5] + 1)
+    assert [json.loads(line)["position"] for line in lines] == positions
+    assert is_valid(lines)
+    for index in range(len(lines)):
+        assert not is_valid(lines[:index] + lines[index + 1 :]), index
+    assert is_valid(first[:1] + fetch_inbox(positions[0] + 1))
+    assert not is_valid(first[:3] + fetch_inbox(positions[3] + 1))
+    assert is_valid(first[1:2])
+
+
 def test_a_time_range_with_a_gap_is_complete(cluster: LocalCluster, tmp_path: Path) -> None:
     def append_entries() -> None:
         options = "--cluster", cluster.directory, "--key", cluster.get_key_file(), "--timeout=60s"

@@ -270,6 +270,10 @@ impl FileVerifier {
             Err(_) => return self.list_checker = None,
         };
         checker.record_line(line.number, &line.content, key, index);
+        if let Ok(Checked::Certified { claim: TreeClaim::Inclusion { position, .. }, .. }) = result
+        {
+            checker.record_position(*position);
+        }
     }
 
     fn record_results(

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::anyhow;
-use nuvale_types::StreamKey;
+use nuvale_types::{Position, StreamKey};
 
 use super::markers::Markers;
 
@@ -96,6 +96,8 @@ pub struct ListChecker {
     startless_line_number: Option<u64>,
     /// The first line and the line count of an open list without indexes.
     unindexed_list: Option<(u64, u64)>,
+    /// Set while that list is an inbox that lacks no line so far: the position at which it can continue.
+    inbox_resume_position: Option<u64>,
     /// The first line of the first such list that is incomplete.
     unindexed_defect: Option<u64>,
     has_statement: bool,
@@ -108,6 +110,11 @@ impl ListChecker {
         self.has_statement = true;
     }
 
+    /// Call it after [`Self::record_line`] for a receipt.
+    pub fn record_position(&mut self, position: Position) {
+        self.inbox_resume_position = self.inbox_resume_position.map(|_| position.next().0);
+    }
+
     /// `line` is valid. Only the `checkpoint` line of a read has no `index`.
     pub fn record_line(&mut self, line_number: u64, line: &[u8], key: ListKey, index: Option<u64>) {
         let markers = Markers::parse_line(line);
@@ -116,11 +123,16 @@ impl ListChecker {
         }
         if markers.is_start
             && let Some((start, _)) = self.unindexed_list.take()
+            && markers.inbox_start.is_none_or(|it| self.inbox_resume_position != Some(it))
         {
             self.unindexed_defect.get_or_insert(start);
         }
         let started = markers.is_unindexed_start.then_some((line_number, 0));
         if let Some((start, count)) = self.unindexed_list.take().or(started) {
+            self.inbox_resume_position = match count {
+                0 => markers.inbox_start,
+                _ => self.inbox_resume_position.filter(|_| markers.ordinal == Some(count)),
+            };
             if !markers.is_end {
                 self.unindexed_list = Some((start, count + 1));
             } else if markers.preceding_count.unwrap_or(0) != count {

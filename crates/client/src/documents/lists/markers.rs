@@ -11,11 +11,19 @@ pub const STATEMENT_MARKER: &[u8] = b"\t\t ";
 /// Precedes the last line, and each line after a gap. The number of earlier lines of the list
 /// follows in binary, with a space for 0 and a tab for 1.
 const COUNT_MARKER: &[u8] = b"\t \t";
+/// The start marker of an inbox. The first position of the request follows in binary.
+pub const INBOX_START_MARKER: &[u8] = b" \t  \t";
+/// Precedes each line of an inbox but the first and the last. The number of earlier lines follows in binary.
+pub const ORDINAL_MARKER: &[u8] = b"\t\t\t";
 
 pub fn format_count_marker(preceding_count: u64) -> Vec<u8> {
-    let bits = (0..u64::BITS - preceding_count.leading_zeros()).rev();
-    let digits = bits.map(|bit| if preceding_count >> bit & 1 == 1 { b'\t' } else { b' ' });
-    COUNT_MARKER.iter().copied().chain(digits).collect()
+    format_marker(COUNT_MARKER, preceding_count)
+}
+
+pub fn format_marker(marker: &[u8], value: u64) -> Vec<u8> {
+    let bits = (0..u64::BITS - value.leading_zeros()).rev();
+    let digits = bits.map(|bit| if value >> bit & 1 == 1 { b'\t' } else { b' ' });
+    marker.iter().copied().chain(digits).collect()
 }
 
 #[derive(Clone, Copy)]
@@ -24,6 +32,10 @@ pub struct Markers {
     pub is_unindexed_start: bool,
     /// Present if the line has a count marker.
     pub preceding_count: Option<u64>,
+    /// The value of an [`INBOX_START_MARKER`].
+    pub inbox_start: Option<u64>,
+    /// The value of an [`ORDINAL_MARKER`].
+    pub ordinal: Option<u64>,
     pub is_end: bool,
     pub is_of_statement: bool,
 }
@@ -39,6 +51,8 @@ impl Markers {
             is_start: line.starts_with(START_MARKER),
             is_unindexed_start: line.starts_with(UNINDEXED_START_MARKER),
             preceding_count: line.strip_prefix(COUNT_MARKER).map(parse_digits),
+            inbox_start: line.strip_prefix(INBOX_START_MARKER).map(parse_digits),
+            ordinal: line.strip_prefix(ORDINAL_MARKER).map(parse_digits),
             is_end: line.trim_ascii_end().ends_with(END_MARKER),
             is_of_statement: line.starts_with(STATEMENT_MARKER),
         }

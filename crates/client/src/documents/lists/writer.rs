@@ -2,7 +2,12 @@
 
 use std::ops::Range;
 
-use super::markers::{END_MARKER, START_MARKER, UNINDEXED_START_MARKER, format_count_marker};
+use nuvale_types::Position;
+
+use super::markers::{
+    END_MARKER, INBOX_START_MARKER, ORDINAL_MARKER, START_MARKER, UNINDEXED_START_MARKER,
+    format_count_marker, format_marker,
+};
 
 /// The last bytes of every line.
 const LINE_SUFFIX: &[u8] = b"}\n";
@@ -23,6 +28,7 @@ pub struct ListWriter {
     line_count: u64,
     next_index: u64,
     ignores_indexes: bool,
+    inbox_start: Option<Position>,
 }
 
 impl ListWriter {
@@ -31,18 +37,41 @@ impl ListWriter {
         Self { ignores_indexes: true, ..Self::default() }
     }
 
+    /// For the entries of an inbox from position `start` on. Such a list can continue a truncated one.
+    pub fn for_inbox(start: Position) -> Self {
+        Self { inbox_start: Some(start), ..Self::default() }
+    }
+
     /// Returns the text to write.
     pub fn push_part(&mut self, part: &ListPart) -> Vec<u8> {
         if part.text.is_empty() {
             return Vec::new();
         }
         let mut text = std::mem::take(&mut self.held_text);
-        if self.line_count == 0 {
-            text.extend(if self.ignores_indexes { UNINDEXED_START_MARKER } else { START_MARKER });
-        } else if !self.ignores_indexes && self.next_index < part.indexes.start {
-            text.extend(format_count_marker(self.line_count));
+        if let Some(start) = self.inbox_start {
+            let mut line_start = 0;
+            for (ordinal, line_end) in
+                (self.line_count..).zip(memchr::memchr_iter(b'\n', &part.text))
+            {
+                text.extend(match ordinal {
+                    0 => format_marker(INBOX_START_MARKER, start.0),
+                    _ => format_marker(ORDINAL_MARKER, ordinal),
+                });
+                text.extend(&part.text[line_start..=line_end]);
+                line_start = line_end + 1;
+            }
+        } else {
+            if self.line_count == 0 {
+                text.extend(if self.ignores_indexes {
+                    UNINDEXED_START_MARKER
+                } else {
+                    START_MARKER
+                });
+            } else if !self.ignores_indexes && self.next_index < part.indexes.start {
+                text.extend(format_count_marker(self.line_count));
+            }
+            text.extend(&part.text);
         }
-        text.extend(&part.text);
         self.line_count += memchr::memchr_iter(b'\n', &part.text).count() as u64;
         self.next_index = part.indexes.end;
         let last_line_end = text.len() - 1;
@@ -55,6 +84,7 @@ impl ListWriter {
     pub fn finish(self) -> Vec<u8> {
         let Some(text) = self.held_text.strip_suffix(LINE_SUFFIX) else { return Vec::new() };
         let (previous_suffix, last_line) = text.split_at(text.len().min(LINE_SUFFIX.len()));
+        let last_line = last_line.trim_ascii_start();
         let marker = last_line.starts_with(b"{").then(|| format_count_marker(self.line_count - 1));
         [previous_suffix, &marker.unwrap_or_default(), last_line, END_MARKER, b"\n"].concat()
     }
