@@ -4,17 +4,20 @@ import asyncio
 import base64
 import json
 import random
+import re
 import signal
 import subprocess
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
 
+import duckdb
 import pytest
 
 import nuvale
 
 from gateway_support import Gateway
-from support import BINARY, run_command
+from support import BINARY, REPOSITORY, TIMEOUT_S, run_command
 
 
 def list_entries(pages):
@@ -57,6 +60,47 @@ def test_an_export_of_many_uneven_pages_resumes_at_any_position(cluster):
     assert gateway.send_request("GET", "/export?member_id=1&follow=true").status == 403
     with pytest.raises(nuvale.RefusedError, match="only a member and the auditors"):
         next(client.export(member_id=1))
+
+
+def test_a_csv_export_that_is_resumed_into_its_file_has_one_header(cluster, tmp_path):
+    path, writer = tmp_path / "day.csv", cluster.create_client().open_stream()
+    command = list(map(str, build_command(cluster, "export", "--format", "csv")))
+    for start in [0, 3]:
+        writer.append_many([b"payment"] * 3)
+        with path.open("a") as file:
+            subprocess.run(
+                [*command, f"--from={start}"], stdout=file, check=True, timeout=TIMEOUT_S
+            )
+    assert path.read_text() == run_command(*command)
+    assert duckdb.execute(f"select count(*), max(position) from '{path}'").fetchall() == [(6, 5)]
+    assert run_command(*command, "--from=3").startswith("position,")
+
+
+def test_the_documented_queries_load_rows_that_differ_from_the_sample(
+    cluster, tmp_path, monkeypatch
+):
+    sample_count, reference = 21_000, str(uuid.UUID(int=2**128 - 1)).upper()
+    cluster.create_client().open_stream().append_many([base64.b64decode("1234")] * sample_count)
+    for value, count in [(reference, sample_count), ("INV-2027-1", 1)]:
+        command = build_command(cluster, "append", "--to=1", "--reference", value, "--lines=-")
+        run_command(*command, input="payment\n" * count)
+    monkeypatch.chdir(tmp_path)
+    manual = (REPOSITORY / "docs/integrate/time.md").read_text()
+    queries = re.search(r"```sql\n(create table.*?);\nselect decode", manual, re.DOTALL)[1]
+    for start in [0, sample_count]:
+        for name in ["csv", "jsonl"]:
+            command = build_command(cluster, "export", "--format", name, "--from", start)
+            (tmp_path / f"day.{name}").write_text(run_command(*command))
+        database = duckdb.connect().execute(queries)
+        query = "select envelope.reference, count(*) from from_json group by all"
+        expected = {reference: sample_count, "INV-2027-1": 1} | (
+            {} if start else {None: sample_count}
+        )
+        assert dict(database.execute(query).fetchall()) == expected
+        columns = "select position, recorded_at::varchar, stream_id, payload_base64"
+        assert not database.execute(
+            f"{columns} from from_json except {columns} from from_csv"
+        ).fetchall()
 
 
 def test_followers_get_the_entries_of_new_streams_and_end_when_the_range_is_complete(cluster):

@@ -1,5 +1,8 @@
 //! `nuvale export`.
 
+use std::fs::File;
+use std::io::stdout;
+use std::os::fd::AsFd;
 use std::pin::pin;
 
 use anyhow::Context;
@@ -37,7 +40,7 @@ pub struct Arguments {
     /// Only this member's entries
     #[arg(long, value_name = "M")]
     member: Option<MemberId>,
-    /// JSON Lines, or CSV with a header
+    /// JSON Lines, or CSV with a header unless stdout is a non-empty file
     #[arg(long, default_value = "jsonl", ignore_case = true)]
     format: Format,
     #[command(flatten)]
@@ -48,6 +51,12 @@ pub struct Arguments {
 enum Format {
     Jsonl,
     Csv,
+}
+
+/// Such a file already has a header. A pipe's reader may need one, and would take the first row for it.
+fn is_stdout_nonempty_file() -> bool {
+    let metadata = stdout().as_fd().try_clone_to_owned().and_then(|it| File::from(it).metadata());
+    metadata.is_ok_and(|it| it.is_file() && it.len() > 0)
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -65,7 +74,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut closed_stdout = pin!(wait_until_stdout_closes());
     let (mut header, format) = match format {
         Format::Jsonl => (None, RowFormat::JsonLines),
-        Format::Csv => (Some(CSV_HEADER), RowFormat::Csv),
+        Format::Csv => ((!is_stdout_nonempty_file()).then_some(CSV_HEADER), RowFormat::Csv),
     };
     while !is_stdout_closed() {
         let rows = tokio::select! {
