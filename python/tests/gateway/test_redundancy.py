@@ -1,7 +1,11 @@
 """Two gateways of one member share nothing but the ledger, as on separate machines."""
 
+import copy
 import http.client
 import itertools
+import json
+import re
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -10,7 +14,7 @@ from pathlib import Path
 import pytest
 
 from gateway_support import Gateway
-from support import TIMEOUT_S, LocalCluster, wait_until
+from support import REPOSITORY, TIMEOUT_S, LocalCluster, reserve_ports, wait_until
 
 
 @pytest.fixture
@@ -53,6 +57,49 @@ def test_a_read_with_min_size_waits_for_the_append_of_the_other_gateway(
         return status == 200
 
     wait_until(has_receipt, "the other gateway returns the receipt")
+
+
+def start_documented_nginx(gateways: list[Gateway]) -> Gateway:
+    """Returns a copy of the first gateway that sends its requests through nginx."""
+    cluster, proxy = gateways[0].cluster, copy.copy(gateways[0])
+    proxy.port = reserve_ports(1, cluster)
+    manual = (REPOSITORY / "docs/integrate/gateway.md").read_text()
+    ports = [it.port for it in [proxy, *gateways]]
+    block = re.search(r"```nginx\n(.*?)```", manual, re.DOTALL)[1]
+    block = re.sub(r":730(\d)", lambda match: f":{ports[int(match[1])]}", block)
+    for name in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]:
+        block += f"{name}_temp_path nginx-{name};"
+    header = "daemon off; master_process off; pid nginx.pid; events {}"
+    (cluster.directory / "nginx.conf").write_text(f"{header} http {{ access_log off; {block} }}")
+    cluster.start_process(
+        "nginx", ["nginx", "-p", cluster.directory, "-e", "stderr", "-c", "nginx.conf"]
+    )
+
+    def is_listening() -> bool:
+        with suppress(ConnectionRefusedError):
+            return proxy.send_request("GET", "/healthz", prefix="").status == 200
+        return False
+
+    wait_until(is_listening, "nginx listens")
+    return proxy
+
+
+def test_the_documented_nginx_passes_keyed_appends_from_a_hung_gateway_to_the_other(
+    cluster: LocalCluster,
+) -> None:
+    hung, healthy = Gateway(cluster).start_process(), Gateway(cluster)
+    healthy.token_file.write_text(hung.token)
+    proxy = start_documented_nginx([hung, healthy.start_process()])
+    cluster.processes[hung.name].send_signal(signal.SIGSTOP)
+    requests = [("/entries", "a", {"Idempotency-Key": f"entry-{it}"}) for it in range(3)]
+    for index in range(3):
+        record = {"idempotency_key": f"record-{index}", "payload_base64": "eA=="}
+        requests.append(("/records", json.dumps(record), {}))
+    # nginx sends them to the gateways in turn.
+    with ThreadPoolExecutor(len(requests)) as executor:
+        responses = executor.map(lambda it: proxy.send_request("POST", *it), requests)
+        assert sorted(it.parse_positions()[0] for it in responses) == list(range(6))
+    assert "upstream timed out" in (cluster.directory / "nginx.log").read_text()
 
 
 def test_each_entry_commits_once_while_gateways_are_killed(
