@@ -6,6 +6,7 @@ use std::process::{Output, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use nuvale_health::is_no_action_summary;
 use nuvale_testkit::local_cluster::{ClusterSpecification, LocalCluster};
 use nuvale_types::{Entry, Evidence, NodeId, Receipt};
 use serde::de::DeserializeOwned;
@@ -15,9 +16,9 @@ use tokio::process::Command;
 use crate::output::print_line;
 use crate::runtime::listen_for_shutdown;
 
-/// The limit for the nodes to become active, and for evidence to appear.
+/// The limit for the nodes to become active, for them to become ready, and for evidence to appear.
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);
-const EVIDENCE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PAYMENTS_PER_FILE: usize = 3;
 
 /// Start 7 nodes, append, break the leader's enclave, and show the evidence and the audit
@@ -56,7 +57,7 @@ impl Demo {
         self.cluster.start_all_nodes()?;
         self.cluster.wait_until_active(STEP_TIMEOUT).await?;
         print_line("$ export NUVALE_CLUSTER=cluster.toml NUVALE_KEY=members/0.key")?;
-        self.show_output("status").await?;
+        self.show_initial_status().await?;
 
         print_line("\n2. A member bank appends payments and gets a receipt for each")?;
         let mut receipts = self.append_payments("morning", 0).await?;
@@ -77,6 +78,21 @@ impl Demo {
         print_line("\n6. The ledger has not forked")?;
         self.check_honest_nodes(leader, &receipts).await?;
         self.show_output("audit --key auditor.key").await
+    }
+
+    /// Active nodes may still be connecting to each other. A cause that outlasts [`STEP_TIMEOUT`], such as
+    /// an almost full disk, is shown and does not end the demo.
+    async fn show_initial_status(&self) -> anyhow::Result<()> {
+        print_line("$ nuvale status")?;
+        let mut output = self.run_command("status").await?;
+        let deadline = Instant::now() + STEP_TIMEOUT;
+        while !is_no_action_summary(String::from_utf8_lossy(&output.stdout).trim_end())
+            && Instant::now() < deadline
+        {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            output = self.run_command("status").await?;
+        }
+        print_output(output)
     }
 
     async fn append_payments(
@@ -115,6 +131,7 @@ impl Demo {
         print_line(format_args!("  rejected: {}", stderr.lines().next().unwrap_or_default()))
     }
 
+    /// If the leader has changed before the fault, `broken_node` has signed conflicting votes as a follower.
     async fn show_evidence(&self, broken_node: NodeId) -> anyhow::Result<()> {
         let deadline = Instant::now() + STEP_TIMEOUT;
         while self.run_command("evidence").await?.stdout.is_empty()
@@ -124,7 +141,7 @@ impl Demo {
                 Instant::now() < deadline,
                 "no evidence and new leader within {STEP_TIMEOUT:?}"
             );
-            tokio::time::sleep(EVIDENCE_POLL_INTERVAL).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
         let output = self.save_output("evidence", "evidence.jsonl").await?;
         for Evidence { node_id, kind, first, .. } in parse_lines(&output)? {
@@ -166,11 +183,7 @@ impl Demo {
     /// Prints the command and its output.
     async fn show_output(&self, arguments: &str) -> anyhow::Result<()> {
         print_line(format_args!("$ nuvale {arguments}"))?;
-        let Output { stdout, stderr, .. } = self.run_command(arguments).await?;
-        let text = [stderr, stdout].concat();
-        String::from_utf8_lossy(&text)
-            .lines()
-            .try_for_each(|line| print_line(format_args!("  {line}")))
+        print_output(self.run_command(arguments).await?)
     }
 
     /// Prints the command, and writes its output to `file_name`.
@@ -206,6 +219,11 @@ impl Demo {
     fn write_file(&self, file_name: &str, content: &[u8]) -> std::io::Result<()> {
         fs::write(self.cluster.get_directory().path().join(file_name), content)
     }
+}
+
+fn print_output(Output { stdout, stderr, .. }: Output) -> anyhow::Result<()> {
+    let text = [stderr, stdout].concat();
+    String::from_utf8_lossy(&text).lines().try_for_each(|line| print_line(format_args!("  {line}")))
 }
 
 fn parse_lines<T: DeserializeOwned>(output: &[u8]) -> serde_json::Result<Vec<T>> {
