@@ -70,7 +70,9 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offse
     if (is_fault_active("TEST_SLOW_STATEMENTS_FILE") && has_path_suffix(descriptor, "/statements.journal")) {
         usleep(500000);
     }
-    while ((is_fault_active("TEST_HUNG_LOG_FILE") && has_path_suffix(descriptor, ".segment")) ||
+    // It blocks while that of TEST_HUNG_STATEMENTS_FILE does.
+    while ((is_fault_active("TEST_HUNG_STATEMENTS_FILE") && has_path_suffix(descriptor, "/statements.journal")) ||
+           (is_fault_active("TEST_HUNG_LOG_FILE") && has_path_suffix(descriptor, ".segment")) ||
            (is_fault_active("TEST_HUNG_COUNTER_FILE") && has_path_suffix(descriptor, "/counter"))) {
         usleep(10000);
     }
