@@ -10,7 +10,7 @@
 one position after its last receipt. The independent verifier has the same rule.
 
 **Rejected:** Accepting any later list hides a skipped entry. Requiring adjacent positions fails for any inbox with a gap. Without ordinals, a line could be removed from the truncated part unnoticed.
-Count markers in their place would make a single middle line invalid, which verifies today.
+Count markers in their place would make a single middle line invalid, which verifies today. So, as for any list, a part without both its first and its last line counts as single receipts.
 
 **Cost:** About 20 bytes per line. Release 0.8.0 ignores the new white space, and still refuses a joined file. Parts from a gateway of that release cannot be joined either.
 
