@@ -58,7 +58,7 @@ pub use ledger::{
 };
 pub use log::{
     Damage, DamageCause, DamagedBlock, Extent, LogItem, LogOffset, LogReader, LogScanner,
-    LogWriter, RawRecord, RecordKind, StoredBlock,
+    LogWriter, RawRecord, RecordKind, StoredBlock, scan_segment_file,
 };
 pub use options::StorageOptions;
 pub use replay_progress::ReplayProgress;
@@ -66,7 +66,7 @@ pub use runtime::build_runtime_with_blocking_thread;
 pub use space::{DiskSpace, DiskUsage};
 pub use statement_file::{StatementFile, StatementTable, install_statement_panic_hook};
 use store::Store;
-pub use wipe::{LocalSegment, LockedDirectory, find_ledger_id, list_local_segments};
+pub use wipe::{LockedDirectory, find_ledger_id, list_local_segments};
 pub use worker::{lower_thread_priority, wait_for_worker_panic};
 
 /// An open data directory. It stays locked until `log`, `ledger_writer` and `ledger` are dropped.

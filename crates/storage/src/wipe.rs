@@ -12,10 +12,10 @@ use crate::archive::Manifest;
 use crate::disk::Disk;
 use crate::error::IoContext;
 use crate::file::{self, DirectoryLock};
-use crate::layout::{LogPart, get_nested_directory};
+use crate::layout::LogPart;
 use crate::log::{SegmentDirectory, read_end_file};
 use crate::tiers::Tiers;
-use crate::{LogOffset, LogScanner, StorageError, StorageOptions};
+use crate::{StorageError, StorageOptions};
 
 const MARKER_NAME: &str = "wiping";
 /// Everything else stays: the evidence, the statement store, `damaged/`, and files that no node has written.
@@ -76,40 +76,30 @@ pub fn find_ledger_id(directory: &Path) -> Result<Option<LedgerId>, StorageError
     Ok(None)
 }
 
-/// A segment file that a wipe would erase.
-pub struct LocalSegment {
-    segments: SegmentDirectory,
-    index: u32,
-}
-
-impl LocalSegment {
-    pub fn get_path(&self) -> PathBuf {
-        self.segments.get_path(self.index)
-    }
-
-    /// Continues after damage, and reads no archive.
-    pub fn scan_records(&self) -> LogScanner {
-        let [start, end] = [self.index, self.index + 1].map(LogOffset::from_segment);
-        LogScanner::new(self.segments.clone(), start).stop_at(end).with_durable_end(end)
-    }
-}
-
-/// Of every part of the log in `directory`, whose node may be running or unable to start.
-pub fn list_local_segments(directory: &Path) -> Result<Vec<LocalSegment>, StorageError> {
-    let (disk, mut local_segments) = (Disk::new(&StorageOptions::default()), Vec::new());
-    let parts = [LogPart::First].into_iter().chain(LogPart::list_joined(directory)?);
-    let nested_part = (get_nested_directory(directory), LogPart::First);
-    for (path, part) in parts.map(|part| (directory.into(), part)).chain([nested_part]) {
-        let build_tiers = || Tiers::new(Some(&path), disk.clone(), None).with_part(part);
-        let segments = match SegmentDirectory::open_existing(build_tiers(), None)? {
-            None => SegmentDirectory::open_without_headers(build_tiers())?,
-            segments => segments,
+/// The segment files that a wipe of `directory` would erase, at any depth and with any prefix or suffix. Its
+/// node may be running or unable to start.
+pub fn list_local_segments(directory: &Path) -> Result<Vec<PathBuf>, StorageError> {
+    let mut directories = Vec::from(ERASED_DIRECTORIES.map(|name| directory.join(name)));
+    let mut segment_paths = Vec::new();
+    while let Some(directory) = directories.pop() {
+        if !file::is_directory(&directory)? {
+            continue;
+        }
+        let paths = match file::list_directory(&directory) {
+            Err(error) if error.is_not_found() => continue,
+            paths => paths?,
         };
-        let Some(segments) = segments else { continue };
-        let build_segment = |index| LocalSegment { segments: segments.clone(), index };
-        local_segments.extend(segments.list_segments()?.into_iter().map(build_segment));
+        for path in paths {
+            let Some(metadata) = file::find_metadata(&path)? else { continue };
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            if metadata.is_file() && name.contains(".segment") {
+                segment_paths.push(path);
+            } else if metadata.is_dir() && !path.is_symlink() && name != "lost+found" {
+                directories.push(path);
+            }
+        }
     }
-    Ok(local_segments)
+    Ok(segment_paths)
 }
 
 /// The caller holds the lock of `directory`. Returns whether there was a wipe to finish.

@@ -182,11 +182,11 @@ fn compute_header_checksum(log_id: LogId, offset: LogOffset, header: &[u8]) -> u
     compute_checksum(&input)
 }
 
-/// A record header with a valid checksum.
+/// The fields of a record header.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RecordHeader {
     pub extent: Extent,
-    kind: RecordKind,
+    pub kind: RecordKind,
     write_start: u32,
     pub body_checksum: u32,
 }
@@ -195,14 +195,21 @@ impl RecordHeader {
     /// Parses the start of `bytes`, which were read at `offset`.
     #[inline]
     pub fn parse(log_id: LogId, offset: LogOffset, bytes: &[u8]) -> Option<Self> {
+        Self::parse_unverified(offset, bytes).filter(|_| {
+            let checksum = compute_header_checksum(log_id, offset, bytes);
+            bytes[12..RECORD_HEADER_BYTES] == checksum.to_le_bytes()
+        })
+    }
+
+    /// Like [`RecordHeader::parse`], without the header's checksum, which needs the log ID.
+    #[inline]
+    pub fn parse_unverified(offset: LogOffset, bytes: &[u8]) -> Option<Self> {
         let header = bytes.get(..RECORD_HEADER_BYTES)?;
         let kind = RecordKind::from_tag(header[0])?;
-        let [kind_and_length, write_start, body_checksum, checksum] =
+        let [kind_and_length, write_start, body_checksum] =
             std::array::from_fn(|index| u32::from_le_bytes(header.as_chunks().0[index]));
         let length = RECORD_HEADER_BYTES as u32 + (kind_and_length >> 8);
-        let is_valid = write_start <= offset.byte
-            && offset.byte.checked_add(length).is_some()
-            && checksum == compute_header_checksum(log_id, offset, header);
+        let is_valid = write_start <= offset.byte && offset.byte.checked_add(length).is_some();
         let extent = Extent { offset, length };
         is_valid.then_some(Self { extent, kind, write_start, body_checksum })
     }

@@ -12,7 +12,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, bail};
 use nuvale_node::read_carried_blocks;
-use nuvale_storage::{LocalSegment, LogItem, RecordKind, StoredBlock, list_local_segments};
+use nuvale_storage::{RecordKind, StoredBlock, list_local_segments, scan_segment_file};
 use nuvale_types::encoding::decode;
 use nuvale_types::{Block, Certificate, Checkpoint, Epoch, EpochChain, Header};
 
@@ -55,12 +55,11 @@ impl DroppedBlockCheck {
         if self.recovery_headers != recovery_headers {
             (self.recovery_headers, previous) = (recovery_headers, BTreeMap::new());
         }
-        for segment in list_local_segments(&self.data_directory)? {
-            let path = segment.get_path();
+        for path in list_local_segments(&self.data_directory)? {
             let Some(version) = find_file_version(&path)? else { continue };
             let summary = match previous.remove(&path) {
                 Some((scanned_version, summary)) if scanned_version == version => summary,
-                _ => summarize_segment(&segment, epochs, first_epoch)?,
+                _ => summarize_segment(&path, epochs, first_epoch)?,
             };
             self.summaries.insert(path, (version, summary));
         }
@@ -122,28 +121,33 @@ fn find_file_version(path: &Path) -> anyhow::Result<Option<FileVersion>> {
 
 /// A recovery has ended `first_epoch`, and no earlier epoch.
 fn summarize_segment(
-    segment: &LocalSegment,
+    path: &Path,
     epochs: &EpochChain,
     first_epoch: Epoch,
 ) -> anyhow::Result<SegmentSummary> {
     let mut summary = SegmentSummary::default();
-    for item in segment.scan_records() {
-        let LogItem::Record(record) = item? else { continue };
-        if record.kind == RecordKind::Certificate
-            && let Ok(certificate) = decode::<Certificate>(&record.body)
+    let is_scanned = scan_segment_file(path, |kind, body| {
+        if kind == RecordKind::Certificate
+            && let Ok(certificate) = decode::<Certificate>(&body)
             && let Ok(committee) = epochs.get_committee(certificate.header.epoch)
             && let Ok((_, committed)) = certificate.get_claim(committee)
         {
             summary.record_checkpoint(epochs, &certificate.header, committed.checkpoint);
-        } else if record.kind == RecordKind::Block
-            && let Ok(StoredBlock { block, .. }) = StoredBlock::decode(record.body)
+        } else if kind == RecordKind::Block
+            && let Ok(StoredBlock { block, .. }) = StoredBlock::decode(body)
         {
             summary.record_header(epochs, &block.header);
             if block.header.epoch > first_epoch && !block.header.is_recovery() {
                 summary.first_blocks.entry(block.header.epoch).or_insert(block);
             }
         }
-    }
+    })?;
+    let has_unproved_tail = epochs.proofs().iter().any(|proof| proof.has_unproved_tail());
+    anyhow::ensure!(
+        is_scanned || !has_unproved_tail,
+        "cannot read the records of {path:?}, which may have entries that a recovery has dropped: move the \
+         data directory elsewhere, keep it for the audit, and start the node with --restored"
+    );
     Ok(summary)
 }
 

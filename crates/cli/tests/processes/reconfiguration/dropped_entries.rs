@@ -1,7 +1,7 @@
 //! J5: `nuvale wipe` keeps a log with entries that a recovery has dropped.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use nuvale_storage::{LogItem, LogOffset, LogReader};
 use nuvale_testkit::local_cluster::StatePart;
@@ -45,10 +45,14 @@ fn get_segment_path(cluster: &TestCluster, node_id: NodeId) -> PathBuf {
 }
 
 async fn assert_wipe_is_refused(cluster: &TestCluster) {
+    assert_file_is_kept(cluster, &get_segment_path(cluster, RETURNING_ID)).await;
+}
+
+async fn assert_file_is_kept(cluster: &TestCluster, path: &Path) {
     let key_file = cluster.resolve_path("operators/0.key");
     let wipe = invoke_wipe(cluster, RETURNING_ID, "60s").with_path("--key", key_file);
     wipe.expect_error(1, "which a recovery may have dropped").await;
-    let bytes = fs::read(get_segment_path(cluster, RETURNING_ID)).unwrap();
+    let bytes = fs::read(path).unwrap();
     assert!(memchr::memmem::find(&bytes, DROPPED_PAYLOAD.as_bytes()).is_some());
 }
 
@@ -85,4 +89,37 @@ async fn a_log_with_only_blocks_of_a_dropped_epoch_is_not_wiped() {
     bytes[LogOffset::START.byte as usize..offset.byte as usize].fill(0);
     fs::write(path, bytes).unwrap();
     assert_wipe_is_refused(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_segment_is_compared_without_its_header_and_at_any_path() {
+    let cluster = recover_with_dropped_entry(false).await;
+    let directory = cluster.get_state_path(RETURNING_ID, StatePart::Data);
+    let path = get_segment_path(&cluster, RETURNING_ID);
+    let mut bytes = fs::read(&path).unwrap();
+    fs::remove_file(directory.join("log.end")).ok();
+    bytes[..LogOffset::START.byte as usize + 16].fill(0);
+    fs::write(&path, &bytes).unwrap();
+    assert_wipe_is_refused(&cluster).await;
+
+    let nested_path = directory.join("log/log/0000000000.segment.bak");
+    fs::create_dir(directory.join("log/log")).unwrap();
+    fs::rename(&path, &nested_path).unwrap();
+    assert_file_is_kept(&cluster, &nested_path).await;
+
+    // No record is readable, as in a compressed or an encrypted file.
+    fs::write(&nested_path, Vec::from_iter(bytes.iter().map(|byte| byte | 0x80))).unwrap();
+    let key_file = cluster.resolve_path("operators/0.key");
+    let wipe = invoke_wipe(&cluster, RETURNING_ID, "60s").with_path("--key", key_file);
+    wipe.expect_error(1, "cannot read the records of").await;
+    assert!(nested_path.exists());
+
+    // A copy without a header is erased if the ledger has all its blocks.
+    let mut bytes = fs::read(get_segment_path(&cluster, SURVIVOR_ID)).unwrap();
+    bytes[..LogOffset::START.byte as usize].fill(0);
+    fs::write(&nested_path, bytes).unwrap();
+    let key_file = cluster.resolve_path("operators/0.key");
+    let wipe = invoke_wipe(&cluster, RETURNING_ID, "60s").with_path("--key", key_file);
+    wipe.run().await.expect_exit_code(0);
+    assert!(!nested_path.exists());
 }
