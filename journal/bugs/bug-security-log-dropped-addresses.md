@@ -13,4 +13,6 @@ address of one key within a minute, and counts that as a refusal.
 
 **Cost:** A thief with 256 addresses can keep the key's holder from connecting to a node from a new address. It raises `NuvaleKeyRefused` by that.
 
-**Tests:** `test_each_address_of_a_busy_key_is_logged` and `every_admitted_address_of_a_busy_key_is_logged_at_a_bounded_rate`.
+**Later:** That cost was a defect, and [the limit was deleted](bug-tls-files-locked-the-member-out.md).
+
+**Tests:** `test_each_address_of_a_busy_key_is_logged` and `every_address_of_a_busy_key_is_logged_in_bounded_memory`.

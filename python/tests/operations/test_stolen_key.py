@@ -192,7 +192,7 @@ def test_each_address_of_a_busy_key_is_logged(cluster: LocalCluster, tmp_path: P
     context = ssl.create_default_context(cafile=tmp_path / "node-0.pem")
     context.load_cert_chain(tmp_path / "client.pem", tmp_path / "client.key.pem")
     context.set_alpn_protocols(["h2"])
-    addresses = [f"127.0.1.{index}" for index in range(1, 51)]
+    addresses = [f"127.0.{subnet}.{index}" for subnet in (1, 2) for index in range(1, 151)]
     for address in addresses:
         node_address = ("127.0.0.1", cluster.base_port + 1)
         connection = socket.create_connection(node_address, source_address=(address, 0))

@@ -52,6 +52,7 @@ pub use self::starting::serve_start_status;
 pub use self::times::BlockRequester;
 use crate::ingress::Ingress;
 use crate::listener::accept_connections;
+use crate::security::Event;
 use crate::threads::DedicatedRuntime;
 
 const SOCKET_BUFFER_BYTES: usize = 16 << 10;
@@ -79,9 +80,7 @@ pub async fn serve_clients(service: Service, port: ClientPort) -> anyhow::Result
     let grpc = Arc::new(GrpcServer { unary, served: served.clone(), ingress: ingress.clone() });
     while let Some((source, stream)) = connections.next().await {
         let Some(connection) = table.admit(source, stream) else { continue };
-        if !served.security.admit_connection(&source, "client") {
-            continue;
-        }
+        served.security.record_event(&source, Event::Connected { port: "client" });
         if connection.get_protocol() == Some(FRAMED_APPEND_PROTOCOL) {
             tokio::spawn(serve_framed_append(
                 served.clone(),

@@ -38,7 +38,7 @@ pub use self::readers::{PeerInputs, PeerReaders};
 pub use self::topology::Peers;
 use crate::listener::{AcceptedSocket, accept_connections, accept_tls};
 use crate::membership::Membership;
-use crate::security::{SecurityRecorder, Source, report_key_check};
+use crate::security::{Event, SecurityRecorder, Source, report_key_check};
 use crate::threads::DedicatedRuntime;
 
 /// Keeps the links in step with the configuration, and hands them the connections that peers open.
@@ -108,7 +108,7 @@ impl Acceptor {
             accepted.map_err(|error| self.log.log_error(address, &error.into())).ok()?;
         let link = self.peers.find_link(&key)?;
         let source = Source { key, address: Some(address.ip()) };
-        self.security.admit_connection(&source, "peer").then_some(())?;
+        self.security.record_event(&source, Event::Connected { port: "peer" });
         if stream.get_ref().1.alpn_protocol() == Some(epoch_proofs::ALPN_PROTOCOL) {
             let epochs = self.membership.select_newest_epochs(&self.ledger.get_epochs());
             return epoch_proofs::serve_epoch_proof(stream, epochs).await.ok();

@@ -1,15 +1,15 @@
 //! Collects security events in bounded memory, and merges repeated ones.
 //!
 //! Each key has its own quota of subjects, and all who have proved no listed key share one. A flood therefore
-//! displaces no other party's record, and the log grows at a bounded rate. No use of a key loses its address:
-//! a key that has too many addresses gets no connection from a further one.
+//! displaces no other party's record. A use of a key keeps its address, and is never refused for the log's sake:
+//! the key's read-only TLS files would suffice to cause that refusal.
 
 use std::borrow::Cow;
 use std::net::IpAddr;
 use std::ops::Range;
 use std::time::{Duration, Instant, SystemTime};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use nuvale_types::{MemberId, PublicKey};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -18,9 +18,10 @@ use prometheus_client::registry::Registry;
 use serde::Serialize;
 
 const MAX_SUBJECTS_PER_KEY: usize = 32;
-/// Counts the addresses that have had a record within [`MAX_RECORD_INTERVAL`].
-const MAX_ADDRESSES_PER_KEY: usize = 256;
-const ADDRESS_REFUSAL: &str = "the key has connected from too many addresses";
+/// A key with more subjects has them all written and forgotten, so their repeats are merged anew.
+const MAX_RETAINED_SUBJECTS: usize = 16_384;
+/// Only a writer that is stalled lets a key reach this. Its further records count as dropped.
+const MAX_PENDING_SUBJECTS: usize = 2 * MAX_RETAINED_SUBJECTS;
 const MAX_UNPROVED_SUBJECTS: usize = 16;
 const MAX_REASON_CHARACTERS: usize = 200;
 /// A subject is written at once. The interval between its further records doubles up to the maximum.
@@ -71,7 +72,6 @@ impl Event {
     fn remove_details(self) -> Self {
         match self {
             Self::Read { method, .. } => Self::Read { method, member_id: None },
-            Self::Refused { reason } if reason == ADDRESS_REFUSAL => Self::Refused { reason },
             Self::Refused { .. } => Self::Refused { reason: "several".into() },
             Self::OperatorAction { action, .. } => Self::from_action(action, "several"),
             event => event,
@@ -157,26 +157,6 @@ impl SecurityRecorder {
         }
     }
 
-    /// Records a connection, or its refusal if the key has too many other addresses.
-    #[must_use = "a connection that is not admitted must be closed"]
-    pub fn admit_connection(&self, source: &Source, port: &'static str) -> bool {
-        let is_full = |subjects: &HashMap<Subject, Activity>| {
-            subjects.len() >= MAX_ADDRESSES_PER_KEY && {
-                let addresses = HashSet::from_iter(subjects.keys().filter_map(|it| it.address));
-                addresses.len() >= MAX_ADDRESSES_PER_KEY
-                    && source.address.is_some_and(|it| !addresses.contains(&it.to_canonical()))
-            }
-        };
-        let is_refused =
-            self.subjects.lock().get(&Some(*source.key.as_bytes())).is_some_and(is_full);
-        let event = match is_refused {
-            true => Event::from_refusal(ADDRESS_REFUSAL),
-            false => Event::Connected { port },
-        };
-        self.record_event(source, event);
-        !is_refused
-    }
-
     pub fn record_event(&self, source: &Source, event: Event) {
         self.record_read(source, event, None);
     }
@@ -198,12 +178,17 @@ impl SecurityRecorder {
         let subjects = all_subjects.entry(proved_key).or_default();
         let mut interval = Duration::ZERO;
         if subjects.len() >= max_count && !subjects.contains_key(&subject) {
-            // A refusal is no use of the key, and `admit_connection` does not limit its addresses.
+            // A refusal is no use of the key.
             let is_use =
                 !matches!(subject.event, Event::Refused { .. } | Event::HandshakeRefused { .. });
             let address = subject.address.filter(|_| is_use);
             subject = Subject { key: proved_key, address, event: subject.event.remove_details() };
             interval = if is_use { MAX_RECORD_INTERVAL } else { interval };
+            if is_use && subjects.len() >= MAX_PENDING_SUBJECTS && !subjects.contains_key(&subject)
+            {
+                self.dropped_records.inc();
+                subject.address = None;
+            }
         }
         let empty = Summary { first_time: now, last_time: now, count: 0, range: None };
         let activity =
@@ -217,9 +202,10 @@ impl SecurityRecorder {
     pub(super) fn take_records(&self, now: Instant, is_final: bool) -> Vec<(Subject, Summary)> {
         let mut records = Vec::new();
         self.subjects.lock().retain(|_, subjects| {
+            let is_full = subjects.len() > MAX_RETAINED_SUBJECTS;
             subjects.retain(|subject, activity| {
                 let elapsed = activity.written_at.map_or(Duration::MAX, |time| now - time);
-                if (is_final || elapsed >= activity.interval)
+                if (is_final || is_full || elapsed >= activity.interval)
                     && let Some(summary) = activity.summary.take()
                 {
                     records.push((subject.clone(), summary));
@@ -230,7 +216,7 @@ impl SecurityRecorder {
                 }
                 elapsed < MAX_RECORD_INTERVAL
             });
-            !subjects.is_empty()
+            !is_full && !subjects.is_empty()
         });
         records.sort_by_key(|(_, summary)| summary.first_time);
         records
@@ -239,6 +225,8 @@ impl SecurityRecorder {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use nuvale_types::fixtures::derive_member_key;
 
     use super::*;
@@ -282,35 +270,43 @@ mod tests {
         assert_eq!(range, Some(ReadRange::new(0..600, 600)));
     }
 
+    fn count_subjects(recorder: &SecurityRecorder) -> usize {
+        recorder.subjects.lock().values().map(HashMap::len).sum()
+    }
+
     #[test]
-    fn every_admitted_address_of_a_busy_key_is_logged_at_a_bounded_rate() {
+    fn every_address_of_a_busy_key_is_logged_in_bounded_memory() {
         let (recorder, start) = (SecurityRecorder::new(&mut Registry::default()), Instant::now());
-        let mut record_count = 0;
-        for second in 0..600 {
-            let sources = (second * 50..(second + 1) * 50).map(|address| build_source(0, address));
-            let admitted =
-                Vec::from_iter(sources.filter(|it| recorder.admit_connection(it, "client")));
-            for (source, member_id) in
-                admitted.iter().flat_map(|it| (0..40).map(move |id| (it, id)))
-            {
-                let event =
-                    Event::Read { method: "Statement", member_id: Some(MemberId(member_id)) };
-                recorder.record_event(source, event);
+        for second in 0..50 {
+            let addresses = second * 1000..(second + 1) * 1000;
+            let sources = Vec::from_iter(addresses.map(|address| build_source(0, address)));
+            for source in &sources {
+                recorder.record_event(source, Event::Connected { port: "client" });
+                for member_id in (0..40).map(|id| Some(MemberId(id))) {
+                    recorder.record_event(source, Event::Read { method: "Statement", member_id });
+                }
             }
             let records = recorder.take_records(start + Duration::from_secs(second.into()), false);
-            for source in &admitted {
-                let events = records.iter().filter(|it| it.0.address == source.address);
-                assert!(events.clone().any(|it| matches!(it.0.event, Event::Connected { .. })));
-                assert!(events.clone().any(|it| matches!(it.0.event, Event::Read { .. })));
+            let is_read = |subject: &Subject| matches!(subject.event, Event::Read { .. });
+            let logged =
+                BTreeSet::from_iter(records.iter().map(|(it, _)| (it.address, is_read(it))));
+            for source in &sources {
+                assert!(logged.contains(&(source.address, false)));
+                assert!(logged.contains(&(source.address, true)));
             }
-            if second == 10 {
-                assert!(admitted.is_empty());
-                assert!(recorder.admit_connection(&build_source(0, 255), "client"));
-                assert!(recorder.admit_connection(&build_source(1, 999), "client"));
-            }
-            assert!(second != 62 || admitted.len() == 50, "idle addresses still count");
-            record_count += records.len();
+            assert!(records.len() <= 2 * sources.len() + MAX_SUBJECTS_PER_KEY);
+            assert!(count_subjects(&recorder) <= MAX_RETAINED_SUBJECTS);
         }
-        assert!(record_count < 10 * 3 * MAX_ADDRESSES_PER_KEY, "{record_count} records");
+        assert_eq!(recorder.dropped_records.get(), 0);
+    }
+
+    #[test]
+    fn a_stalled_writer_bounds_memory_and_counts_dropped_records() {
+        let recorder = SecurityRecorder::new(&mut Registry::default());
+        for address in 0..MAX_PENDING_SUBJECTS as u32 + 100 {
+            recorder.record_event(&build_source(0, address), Event::Connected { port: "client" });
+        }
+        assert_eq!(count_subjects(&recorder), MAX_PENDING_SUBJECTS + 1);
+        assert_eq!(recorder.dropped_records.get(), 100);
     }
 }
