@@ -6,9 +6,12 @@
 
 **Cause:** The gateway only removed the outer quotes.
 
-**Fix:** A value with `"`, `,` or `;` must be one string or display string, as the `sfv` crate parses it. Otherwise the answer is 400. That also covers the unquoted `k, k`.
+**Fix:** A quoted value may have no `"` or `\`, and an unquoted one no `"`, `,` or `;`. Otherwise the answer is 400. That also covers the unquoted `k, k`.
 A parameter is refused and not ignored: a sender that numbers its payments by a parameter would lose all equal ones but the first.
 
-**Cost:** An unquoted key with one of those characters now needs quotes, as does an escaped one that is not ASCII. A key with an escape that 0.8.0 has committed is another key now.
+**Cost:** A key with `,` or `;` needs quotes, one with `\` must have none, and one with `"` needs `/v1/records`.
+
+**Failed attempt.** The first fix decoded the value with the `sfv` crate. An independent test of that fix then sent one request with `"DOMAIN\\order-1"` to a gateway of 0.8.0 and to a new one,
+and it committed twice, because 0.8.0 had stored the escape. It also refused `"Müller-1"`, which 0.8.0 accepted and which is unambiguous.
 
 **Tests:** `a_key_header_denotes_the_key_that_the_other_interfaces_take`, `an_ambiguous_key_header_is_refused`.

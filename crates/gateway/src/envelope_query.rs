@@ -5,7 +5,6 @@ use axum::http::HeaderMap;
 use nuvale_client::Envelope;
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
-use sfv::{BareItem, Item, Parser};
 
 use crate::error::{ApiError, ErrorCode};
 
@@ -46,24 +45,21 @@ pub fn parse_key_header(headers: &HeaderMap) -> Result<String, ApiError> {
     };
     key.ok_or_else(|| {
         ErrorCode::InvalidRequest.with_message(
-            "expected one Idempotency-Key header with one key: an RFC 9651 string or display \
-             string without parameters, or UTF-8 text without a double quote, comma or semicolon",
+            "expected one Idempotency-Key header with one key: UTF-8 text without a double quote, \
+             which is either in quotes and has no backslash, or has no comma or semicolon",
         )
     })
 }
 
-/// Returns `None` for a value that senders may take for different keys. A proxy joins duplicate headers with
-/// a comma (RFC 9110, 5.3), and a parameter may or may not be meant to distinguish two keys.
+/// Returns `None` for a value that may stand for different keys. A proxy joins duplicate headers with a comma
+/// (RFC 9110, 5.3), a parameter may or may not be meant to distinguish two keys, and release 0.8.0 has stored the
+/// escapes of a string (RFC 9651, 3.3.3) undecoded.
 fn parse_key_value(value: &str) -> Option<String> {
-    if !value.contains(['"', ',', ';']) {
-        return Some(value.into());
-    }
-    let item = Parser::new(value).parse::<Item>().ok().filter(|item| item.params.is_empty())?;
-    match item.bare_item {
-        BareItem::String(key) => Some(key.into()),
-        BareItem::DisplayString(key) => Some(key),
-        _ => None,
-    }
+    let (key, refused): (_, &[char]) = match value.strip_prefix('"') {
+        Some(rest) => (rest.strip_suffix('"')?, &['"', '\\']),
+        None => (value, &['"', ',', ';']),
+    };
+    (!key.contains(refused)).then(|| key.into())
 }
 
 /// For a route that would not honor the header, whose sender relies on it.
@@ -92,10 +88,8 @@ mod tests {
             ("order-1", "order-1"),
             (r"DOMAIN\Müller 1", r"DOMAIN\Müller 1"),
             (r#""order-1""#, "order-1"),
-            (r#""DOMAIN\\order-1""#, r"DOMAIN\order-1"),
-            (r#""say \"2\"""#, r#"say "2""#),
             (r#""a, b;c""#, "a, b;c"),
-            (r#"%"M%c3%bcller, 1""#, "Müller, 1"),
+            (r#""Müller, 1""#, "Müller, 1"),
         ] {
             assert_eq!(parse_values(&[value]).as_deref(), Some(expected));
         }
@@ -104,8 +98,9 @@ mod tests {
     #[test]
     fn an_ambiguous_key_header_is_refused() {
         let quoted =
-            [r#""k";attempt=1"#, r#""k", "k""#, r#"k, "k""#, r#""k"#, r#""a\b""#, r#""ü""#];
-        for value in quoted.into_iter().chain(["k, k", "k,k", "k;attempt=1"]) {
+            [r#""k";attempt=1"#, r#""k", "k""#, r#"k, "k""#, r#""k"#, r#""a\b""#, r#"%"k""#];
+        let escaped = [r#""DOMAIN\\order-1""#, r#""say \"2\"""#];
+        for value in quoted.into_iter().chain(escaped).chain(["k, k", "k,k", "k;attempt=1"]) {
             assert_eq!(parse_values(&[value]), None, "{value}");
         }
         assert_eq!((parse_values(&[]), parse_values(&["k", "k"])), (None, None));

@@ -50,7 +50,22 @@ impl EpochLease {
 
 #[cfg(test)]
 mod tests {
+    use nuvale_execution::fixtures::ChainBuilder;
+    use nuvale_types::fixtures::build_committee;
+
     use super::*;
+
+    /// The client's clock is 12 s behind, so it reads the time of a certificate that is 12 s old.
+    #[test]
+    fn known_issue_a_slow_clock_takes_no_old_certificate_for_a_recent_one() {
+        let old_time = SystemTime::now() - Duration::from_secs(12);
+        let mut chain = ChainBuilder::new(build_committee(4, 1));
+        chain.timestamp_ms =
+            old_time.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_millis() as u64;
+        let certificate = chain.commit_batches(Vec::new()).certificate;
+        let reading = ClockReading(Instant::now(), old_time);
+        nuvale_test_support::expect_failure(!reading.is_covered_by(&certificate));
+    }
 
     #[test]
     fn the_lease_expires_on_either_clock() {

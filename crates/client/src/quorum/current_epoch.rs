@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use nuvale_api::proto::GetStatusRequest;
-use nuvale_types::Committee;
+use nuvale_types::{Committee, NodeId};
 
 use super::CONFIRMATION_TIMEOUT;
 use crate::client::Node;
@@ -48,6 +48,15 @@ impl Client {
         newest.epoch() == committee.epoch()
             || newest.quorums() == committee.quorums()
                 && newest.configuration().nodes == committee.configuration().nodes
+    }
+
+    /// Whether the newest known epoch gives `node_id` another host key than `committee`. A confirmation counts a node
+    /// by its ID, so it would take an answer under the retired key for that of the current voter.
+    pub(crate) fn has_replaced_host_key(&self, committee: &Committee, node_id: NodeId) -> bool {
+        let find_host_key =
+            |committee: &Committee| committee.find_node(node_id).map(|it| it.host_key);
+        let keys = find_host_key(committee).zip(find_host_key(&self.cluster().get_committee()));
+        keys.is_some_and(|(earlier, newest)| earlier != newest)
     }
 
     /// Afterward the client knows every epoch that started more than a lease's duration before the call.

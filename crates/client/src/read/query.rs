@@ -144,13 +144,18 @@ impl Client {
         self.limit_unlinked_checkpoints().await?;
         let is_long_poll = query.get_min_size() > self.get_highest_checkpoint().size;
         let read = |node: Node| async move { Ok((node.id, node.read_page(query, request).await?)) };
-        let started_at = Instant::now();
-        let (origin, page) = match is_long_poll {
-            true => self.retry_with_wait(self.get_long_poll_wait(), read).await?,
-            false => self.retry_on_free_node(read).await?,
-        };
-        let page = VerifiedPage { page, origin, started_at, is_long_poll };
-        query.check_completeness(self, request, page).await
+        loop {
+            let (committee, started_at) = (self.cluster().get_committee(), Instant::now());
+            let (origin, page) = match is_long_poll {
+                true => self.retry_with_wait(self.get_long_poll_wait(), read).await?,
+                false => self.retry_on_free_node(read).await?,
+            };
+            let page = VerifiedPage { page, origin, started_at, is_long_poll };
+            let page = query.check_completeness(self, request, page).await?;
+            if !self.has_replaced_host_key(&committee, origin) {
+                return Ok(page);
+            }
+        }
     }
 
     /// Leaves time for further nodes, because one that is cut off looks like an idle ledger.

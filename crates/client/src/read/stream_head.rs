@@ -138,6 +138,7 @@ impl Client {
         let connected_nodes = self.0.connections.list_read_channel_nodes();
         let read = |node: Node| node.read_short_head(stream, min_size);
         let read_with_origin = |node: Node| async move { Ok((node.id, read(node).await?)) };
+        let committee = self.cluster().get_committee();
         let (origin, answer) = self.retry_for_stream(stream.stream_id, read_with_origin).await?;
         let (mut answers, epoch) = (vec![answer], self.cluster().get_committee().epoch());
         let result =
@@ -146,7 +147,9 @@ impl Client {
         self.0
             .connections
             .close_read_channels_unless(|id| id == origin || connected_nodes.contains(&id));
-        if result.is_err() && self.cluster().get_committee().epoch() > epoch {
+        if result.is_err() && self.cluster().get_committee().epoch() > epoch
+            || self.has_replaced_host_key(&committee, origin)
+        {
             return Ok(self.check_fork().map(|()| None)?);
         }
         result?;

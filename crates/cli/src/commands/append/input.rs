@@ -18,6 +18,7 @@ use super::convert_append_error;
 use crate::exit::ClassifyError;
 use crate::input_file::{is_stdin, open_input};
 
+#[derive(Clone)]
 pub struct Payload {
     pub bytes: Bytes,
     /// Absent for a whole file.

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use nuvale_client::{Client, Envelope, KeyedWriter};
 
 use super::convert_append_error;
-use super::input::Input;
+use super::input::{Payload, Payloads};
 
 /// How many keys beyond the input, or beyond the last committed one, are looked up.
 const PROBE_LENGTH: u64 = 1024;
@@ -17,7 +17,7 @@ const MAX_CONCURRENT_COMPARISONS: usize = 1024;
 pub struct KeyList {
     client: Client,
     envelope: Envelope,
-    /// By index, as of before this command. Absent until the input has a second entry.
+    /// By index, as of before this command. Absent for an input of one entry that is no pipe of lines.
     committed: Option<Vec<bool>>,
 }
 
@@ -58,12 +58,29 @@ impl KeyList {
         Ok(committed.get(previous_index..=index as usize) == Some(&[true, false]))
     }
 
-    /// After a failure, a committed key can follow an unused one. This compares those keys of `input`, which is
-    /// regular and has `entry_count` entries, before the unused one is appended.
+    /// Like [`KeyList::check_later_keys`], for an input that can be read only once. Returns all its entries.
+    pub async fn check_pipe(
+        &mut self,
+        writer: &KeyedWriter,
+        mut payloads: Payloads,
+    ) -> anyhow::Result<Payloads> {
+        let committed = self.fetch_committed_keys(0).await?;
+        let count = committed.iter().rposition(|it| *it).map_or(0, |index| index + 1);
+        if !committed[..count].contains(&false) {
+            return Ok(payloads);
+        }
+        let buffered: Vec<Payload> = payloads.by_ref().take(count).collect::<Result<_, _>>()?;
+        let entries = (0..).zip(buffered.clone().into_iter().map(Ok));
+        self.check_later_keys(writer, entries, buffered.len() as u64).await?;
+        Ok(Box::new(buffered.into_iter().map(Ok).chain(payloads)))
+    }
+
+    /// After a failure, a committed key can follow an unused one. This compares those keys of the `entry_count`
+    /// `entries`, which have their indexes, before the unused one is appended.
     pub async fn check_later_keys(
         &mut self,
         writer: &KeyedWriter,
-        input: &Input,
+        entries: impl Iterator<Item = (u64, anyhow::Result<Payload>)>,
         entry_count: u64,
     ) -> anyhow::Result<()> {
         let envelope = self.envelope.clone();
@@ -78,7 +95,7 @@ impl KeyList {
         }
         let later_count = listed[unused_index..].iter().filter(|it| **it).count();
         let is_compared = |index: usize| index > unused_index && listed.get(index) == Some(&true);
-        let entries = input.read_regular_files()?.filter(|(index, _)| is_compared(*index as usize));
+        let entries = entries.filter(|(index, _)| is_compared(*index as usize));
         let mut outcomes = Vec::new();
         for (index, payload) in entries.take(later_count) {
             let outcome =

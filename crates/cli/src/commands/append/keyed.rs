@@ -51,10 +51,17 @@ pub async fn number_entries(
     };
     let entry_count = check_in_current_epoch(client, check_files).await?;
     let mut list = KeyList::new(client, &envelope);
-    if entry_count > 1 && input.is_regular() {
-        list.check_later_keys(writer, &input, entry_count).await.context("nothing was appended")?;
-    }
-    let entries = (0..).zip(input.into_payloads()?);
+    let is_list = entry_count > 1 || matches!(input, Input::Lines(_));
+    let payloads = if is_list && !input.is_regular() {
+        list.check_pipe(writer, input.into_payloads()?).await.context("nothing was appended")?
+    } else {
+        if entry_count > 1 {
+            let check = list.check_later_keys(writer, input.read_regular_files()?, entry_count);
+            check.await.context("nothing was appended")?;
+        }
+        input.into_payloads()?
+    };
+    let entries = (0..).zip(payloads);
     let entries =
         entries.map(move |(index, payload)| Ok((build_envelope(&envelope, index), payload?)));
     Ok((Box::new(entries), list))

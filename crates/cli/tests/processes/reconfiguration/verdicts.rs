@@ -171,6 +171,14 @@ async fn a_changed_list_under_one_idempotency_key_appends_nothing() {
     append_files("L/3", "c").read_json().await;
     append_files("L", "a c").expect_error(1, "entry 3 of this idempotency key is committed").await;
     append_files("L", "a c d").expect_error(1, "another payload").await;
+    let append_pipe = |lines: &str| append("--idempotency-key L --lines -").with_input(lines);
+    append_pipe("a\nc").expect_error(1, "entry 3 of this idempotency key is committed").await;
+    append_pipe("a\nc\nd").expect_error(1, "another payload").await;
     assert_eq!(count_entries(&cluster).await, 5);
-    assert_eq!(get_numbers(&append_files("L", "a b c").read_json().await, "position"), [3, 5, 4]);
+    assert_eq!(get_numbers(&append_pipe("a\nb\nc\nd").read_json().await, "position")[2], 4);
+    assert_eq!(count_entries(&cluster).await, 7);
+
+    append_files("M", "a").read_json().await;
+    append_files("M/3", "c").read_json().await;
+    assert_eq!(get_numbers(&append_files("M", "a b c").read_json().await, "position"), [7, 9, 8]);
 }
