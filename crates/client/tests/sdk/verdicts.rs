@@ -58,7 +58,7 @@ async fn start_with_lagging_node(restrict: fn(&mut Configuration)) -> MockCluste
     }
     change_configuration(&mock, restrict);
     build_client(&mock, LONG_TIMEOUT).refresh_epochs().await.unwrap();
-    mock.set_behavior(0, Behavior::Serve(empty_ledger));
+    mock.set_behavior(0, Behavior::ServeWithoutCommits(empty_ledger));
     mock
 }
 

@@ -49,10 +49,19 @@ async fn connect_tls(
     server_key: PublicKey,
     protocol: &[u8],
 ) -> TlsStream<TcpStream> {
-    let socket = TcpStream::connect(address).await.unwrap();
-    socket.set_nodelay(true).unwrap();
+    try_connect_tls(address, key, server_key, protocol).await.unwrap()
+}
+
+async fn try_connect_tls(
+    address: &str,
+    key: &SigningKey,
+    server_key: PublicKey,
+    protocol: &[u8],
+) -> std::io::Result<TlsStream<TcpStream>> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
     let connector = TlsConnector::from(build_client_config(key, server_key, &[protocol]));
-    connector.connect(get_server_name(), socket).await.unwrap()
+    connector.connect(get_server_name(), socket).await
 }
 
 /// Adds the prefix of an uncompressed gRPC message.

@@ -222,8 +222,18 @@ async fn connections_leave_the_descriptors_that_the_log_needs() {
     [1, 2].into_iter().for_each(|node_id| cluster.start_node(NodeId(node_id)).unwrap());
     cluster.append_lines(1, "before").await;
 
-    let with_key = join_all((0..200).map(|_| connect_as_member(&cluster, GRPC_PROTOCOL))).await;
     let node = &cluster.get_genesis().nodes[0];
+    let key = read_key_file(cluster.get_directory().get_member_key_file(MemberId(0))).unwrap();
+    // This node has few slots for handshakes, and closes one whose client a busy machine stalls for 250 ms.
+    let connect_repeatedly = async |_| loop {
+        let connect =
+            super::try_connect_tls(&node.client_address, &key, node.host_key, GRPC_PROTOCOL);
+        if let Ok(connection) = connect.await {
+            break connection;
+        }
+    };
+    let with_key = join_all((0..200).map(connect_repeatedly));
+    let with_key = tokio::time::timeout(crate::support::TIMEOUT, with_key).await.unwrap();
     let monitor_address = cluster.get_monitor_address(NODE_ID).to_string();
     let addresses = [&node.peer_address, &node.client_address, &monitor_address];
     let idle =

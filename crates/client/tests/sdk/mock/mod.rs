@@ -99,6 +99,8 @@ pub enum Behavior {
     ClaimLength(u64),
     /// Serves this ledger, and ignores the size that the client requires.
     Serve(Arc<Mutex<MockLedger>>),
+    /// Like `Serve`, and neither commits nor answers a submission, as a node that is cut off.
+    ServeWithoutCommits(Arc<Mutex<MockLedger>>),
     /// Like `Serve`, and hides every key, the entry at position 0 and its block time.
     ServeWithOmissions(Arc<Mutex<MockLedger>>),
     /// Answers a read after 100 ms from the shortest prefix that it allows. The index is the prefix's size.

@@ -35,6 +35,7 @@ impl MockService {
             Behavior::Recovering => Err(Status::unavailable("the node is recovering")),
             Behavior::Serve(ledger)
             | Behavior::ServeWithOmissions(ledger)
+            | Behavior::ServeWithoutCommits(ledger)
             | Behavior::AwaitCommit(ledger) => Ok(ledger),
             _ => Ok(self.0.ledger.clone()),
         }
@@ -91,6 +92,7 @@ impl MockService {
         }
         let mut ledger = ledger.lock();
         let result = match behavior {
+            Behavior::ServeWithoutCommits(_) => return Ok(AppendResponse::default()),
             Behavior::Refuse(reason) => Err(reason),
             Behavior::RefuseInadmissibleEntries
                 if submission

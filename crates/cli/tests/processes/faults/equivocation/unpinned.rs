@@ -9,7 +9,7 @@ use tokio::time::timeout;
 use super::*;
 use crate::faults::evidence::has_equivocated;
 use crate::faults::pinned_view::repeat_injection;
-use crate::faults::{find_view_and_leader, set_behavior, start_cluster};
+use crate::faults::{find_view_and_leader, has_view_ended, set_behavior, start_cluster};
 
 /// Ends an injection whose fork has stopped one half.
 const FORK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -100,7 +100,7 @@ async fn check_reports_p2_for_an_enclave_only_ledger() {
         let cluster = start_cluster(CommitRule::EnclaveOnly, 8).await;
         let shape = LoadShape { timeout_s: 3, ..LoadShape::LIGHT };
         let load = RecordedLoad::start(&cluster, shape).await;
-        let (_, leader) = find_view_and_leader(&cluster).await;
+        let (view, leader) = find_view_and_leader(&cluster).await;
         set_behavior(&cluster, leader, "equivocate").await;
         let (_, check) = load.finish(&cluster).await;
         let reports = cluster.get_operator_client().get_status().await;
@@ -109,7 +109,13 @@ async fn check_reports_p2_for_an_enclave_only_ledger() {
             report.status.as_ref().unwrap().committed_size
         });
         let ledgers = read_both_halves(&cluster, leader, sizes[0].min(sizes[1])).await;
-        (ledgers[0] != ledgers[1]).then_some(check)
+        if ledgers[0] != ledgers[1] {
+            return Some(check);
+        }
+        // A leader change during the fork can stop a half before its first own entry.
+        let is_explained = check.exit_code == Some(0) || has_view_ended(&cluster, view).await;
+        assert!(is_explained, "{}{}", check.stdout, check.stderr);
+        None
     })
     .await;
     let report = check.expect_exit_code(1).stdout;
