@@ -8,8 +8,8 @@
 
 **Fix.** The command looks the keys up before a pipe's first line. If a committed key follows an unused one, it buffers the pipe up to the last committed key, and compares that like a file.
 
-**Cost.** A pipe of one line needs that lookup too, and so a quorum.
+**Cost.** An input of one line needs that lookup too, and so a quorum.
 
 **Still open.** A retry with a single file is not compared with `K/2`. That would add a quorum and a lookup to every single payment, and refuse `2027` after an unrelated `2027/2`.
 
-**Test.** `a_changed_list_under_one_idempotency_key_appends_nothing`.
+**Test.** `a_changed_list_under_one_idempotency_key_appends_nothing`, and `known_issue_a_list_that_has_shrunk_to_one_file_appends_nothing`.

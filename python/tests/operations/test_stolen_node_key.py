@@ -51,7 +51,9 @@ def test_a_clean_machine_takes_over_the_vote_and_the_last_intact_copy(tmp_path: 
         create_keys, propose, fetch_epochs = list_scripts(
             {
                 "/etc/nuvale": str(machine),
-                "/var/lib/nuvale-enclave": str(machine / "nodes"),
+                "--cluster-dir ledger": f"--cluster-dir {machine}",
+                # The node runs from that directory, without systemd.
+                "deploy/install-node ledger 3 && rm -r ledger/nodes/3": "",
                 "10.0.1.9:7400": f"127.0.0.1:{port}",
                 "10.0.1.9:7401": f"127.0.0.1:{port + 1}",
             }

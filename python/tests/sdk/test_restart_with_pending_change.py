@@ -1,5 +1,6 @@
 """Most nodes restart with clocks that are behind, while a configuration change is pending."""
 
+import os
 from datetime import datetime, timezone
 
 from clock_support import restart_nodes, shift_clocks
@@ -17,8 +18,9 @@ def append_entry(cluster):
     run_member_command(cluster, "append", "--lines=-", input="entry\n")
 
 
-def count_entries(cluster, until):
-    return run_member_command(cluster, "export", "--format=jsonl", "--until", until).count("\n")
+def count_entries(cluster, until, **options):
+    arguments = "export", "--format=jsonl", "--until", until
+    return run_member_command(cluster, *arguments, **options).count("\n")
 
 
 def prepare_submit_command(cluster, max_streams):
@@ -49,12 +51,14 @@ def test_change_after_interrupted_change_keeps_range_complete(tmp_path):
             cluster.set_fault(node_id, "withhold-votes")
         run_command(*submit_command, "--timeout=2s", expected_code=TIMEOUT_EXIT_CODE)
 
+        # By a shifted clock, `until` is in the future, and the command refuses the range.
+        unshifted_environment = dict(os.environ)
         with shift_clocks("-1h"):
             restart_nodes(cluster)
             for node_id in cluster.node_ids:
                 cluster.wait_for_metric(node_id, ("nuvale_epoch",), 1)
             append_entry(cluster)
-            assert count_entries(cluster, until) == initial_count
+            assert count_entries(cluster, until, env=unshifted_environment) == initial_count
             run_command(*prepare_submit_command(cluster, 2001))
             append_entry(cluster)
         restart_nodes(cluster)

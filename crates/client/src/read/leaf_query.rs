@@ -13,8 +13,8 @@ use nuvale_types::{
     VerifyError,
 };
 
+use super::page_length::is_short_page;
 use super::query::{PageRequest, Query, VerifiedPage};
-use super::short_pages::is_short_page;
 use crate::client::Node;
 use crate::clock::read_time;
 use crate::{Client, Error, NodeError, TrustedCheckpoint};

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::entry_query::CertificateChoice;
-use super::short_pages::is_short_page;
+use super::page_length::is_short_page;
 use crate::client::Node;
 use crate::clock::read_time;
 use crate::confirmation_state::ReachabilityProbe;

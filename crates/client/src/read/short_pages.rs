@@ -4,23 +4,17 @@
 //! therefore accepted, and only makes the next request start at another node.
 
 use nuvale_types::NodeId;
-use nuvale_types::limits::MAX_READ_LEAVES;
 
 use super::entry_query::CertificateChoice;
+use super::page_length::is_short_page;
 use super::receipt_times::CertifiedEntry;
 use crate::Client;
 use crate::clock::read_time;
 
-/// A quarter of a node's limit, which also counts the other fields of an entry.
-const MIN_PAYLOAD_BYTES: usize = 512 << 10;
 /// A node ends a page of receipts after this many certificates...
 const MAX_CERTIFICATE_COUNT: usize = 32;
 /// ...which are at least 250 ms apart.
 const MIN_CERTIFICATE_SPAN_MS: u64 = 4000;
-
-pub(crate) fn is_short_page(entry_count: usize, payload_bytes: usize) -> bool {
-    (entry_count as u64) < MAX_READ_LEAVES && payload_bytes < MIN_PAYLOAD_BYTES
-}
 
 /// The node chooses the certificates, so the client must also compare them with another node's.
 fn is_at_certificate_limit(entries: &[impl CertifiedEntry]) -> bool {

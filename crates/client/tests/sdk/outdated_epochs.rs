@@ -21,13 +21,18 @@ fn build_client(mock: &MockCluster) -> Client {
 
 /// Commits the keys "a" and "b", and raises `max_faulty` from 1 to 2. Nodes 0 and 1 then stay in epoch 0 and lie.
 async fn start_with_raised_max_faulty() -> MockCluster {
-    start_with_change(1, |configuration| configuration.max_faulty = 2).await
+    start_with_change(7, 1, |configuration| configuration.max_faulty = 2).await
 }
 
 /// The first `max_faulty + 1` nodes stay in epoch 0 and lie.
-async fn start_with_change(max_faulty: u16, edit: fn(&mut Configuration)) -> MockCluster {
+async fn start_with_change(
+    node_count: u16,
+    max_faulty: u16,
+    edit: fn(&mut Configuration),
+) -> MockCluster {
     let mock =
-        MockCluster::start_from(Configuration { max_faulty, ..build_configuration(7, 2) }).await;
+        MockCluster::start_from(Configuration { max_faulty, ..build_configuration(node_count, 2) })
+            .await;
     for key in ["a", "b"] {
         let format = mock.cluster.get_envelope_format();
         let stored = format.encode_entry(&build_envelope(key), b"payment").unwrap();
@@ -58,13 +63,13 @@ async fn voters_of_an_ended_epoch_cannot_omit_an_entry_of_a_followed_inbox() {
     assert_eq!(reader.next_page(9).await.unwrap()[0].position, Position(0));
 }
 
-/// The thief of node 0's retired key sends the page, and two faulty voters confirm it.
+/// The thief of node 0's retired key sends the page, and two faulty voters confirm it. The other seven are a quorum.
 #[tokio::test]
 async fn a_retired_host_key_counts_for_no_page_of_the_current_voter() {
     let replace_key = |configuration: &mut Configuration| {
-        configuration.nodes[0].host_key = derive_host_key(NodeId(9)).public_key();
+        configuration.nodes[0].host_key = derive_host_key(NodeId(99)).public_key();
     };
-    let mock = start_with_change(2, replace_key).await;
+    let mock = start_with_change(10, 2, replace_key).await;
     let mut reader =
         build_client(&mock).follow_inbox(MemberId(0), Position(0), TimeRange::default());
     assert_eq!(reader.next_page(9).await.unwrap()[0].position, Position(0));

@@ -17,7 +17,7 @@ const MAX_CONCURRENT_COMPARISONS: usize = 1024;
 pub struct KeyList {
     client: Client,
     envelope: Envelope,
-    /// By index, as of before this command. Absent for an input of one entry that is no pipe of lines.
+    /// By index, as of before this command. Absent for a single file.
     committed: Option<Vec<bool>>,
 }
 

@@ -55,7 +55,7 @@ pub async fn number_entries(
     let payloads = if is_list && !input.is_regular() {
         list.check_pipe(writer, input.into_payloads()?).await.context("nothing was appended")?
     } else {
-        if entry_count > 1 {
+        if is_list {
             let check = list.check_later_keys(writer, input.read_regular_files()?, entry_count);
             check.await.context("nothing was appended")?;
         }

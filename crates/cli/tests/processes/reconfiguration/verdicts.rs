@@ -181,4 +181,22 @@ async fn a_changed_list_under_one_idempotency_key_appends_nothing() {
     append_files("M", "a").read_json().await;
     append_files("M/3", "c").read_json().await;
     assert_eq!(get_numbers(&append_files("M", "a b c").read_json().await, "position"), [7, 9, 8]);
+
+    append_files("N/2", "c").read_json().await;
+    let one_line =
+        append("--idempotency-key N --lines").with_arguments([write_file(&cluster, "c", "c")]);
+    one_line.expect_error(1, "entry 2 of this idempotency key is committed").await;
+}
+
+/// An attempt with the files `a c` has committed only its second entry.
+#[tokio::test]
+async fn known_issue_a_list_that_has_shrunk_to_one_file_appends_nothing() {
+    let cluster = TestCluster::start(4).await;
+    let append_file = |key: &str| {
+        let append = format!("append --timeout 60s --idempotency-key {key}");
+        cluster.invoke_as_member(0, &append).with_arguments([write_file(&cluster, "c", "c")])
+    };
+    append_file("K/2").read_json().await;
+    append_file("K").run().await;
+    nuvale_test_support::expect_failure(count_entries(&cluster).await == 1);
 }
