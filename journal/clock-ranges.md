@@ -18,6 +18,19 @@ Appends must continue with any wrong clocks, and times must be right with at mos
 
 The ends of the range travel as two echoes under the sender's own ID. That overloads a field, but release 0.8.0 reads only the echo under the recipient's ID, and refuses a longer message.
 
+## Nodes that announce a range and cannot vote
+
+We first assumed that any quorum of ranges would do. [It does not](bugs/bug-ranges-of-nonvoting-nodes-stop-appends.md): the proof showed that a common time exists, and not that a leader selects it.
+
+| Option | Outcome |
+|---|---|
+| Select the time that the most ranges accept | Not built. Two narrow ranges of nodes that cannot vote outnumber one that the quorum needs. With three wrong clocks, one cut link would also misdate entries that a quorum dates correctly |
+| A node that cannot sign announces an empty range | Not built. It needs a rule for every cause, such as a hung enclave, a slow disk or a lag |
+| Cycle through all clocks in the own range | Not built. With over `f` wrong clocks, failed views would misdate entries without any partition |
+| **After a failed view, cycle through the times that further voters accept** | Chosen. It needs neither a cause nor a new message, and nothing changes until a view has failed. Faulty nodes can make views fail, but every time of the cycle is in the own range. All 12 simulated cases stop for 20 s without it, and none with it |
+
+A node of release 0.8.0 announces no range and counts as accepting any time, so the cycle does not help a quorum that needs one.
+
 ## The other uses of the clocks
 
 | Rule | Under a partial partition |

@@ -294,8 +294,11 @@ impl Replica {
         let Status { epoch, uncommitted_entry_count, .. } = self.get_status();
         let leader = self.config.committee.get_leader(view);
         tracing::info!(%epoch, %view, %leader, uncommitted_entry_count, "entered view");
-        self.pacemaker.enter_view(view, self.environment.now());
-        self.availability.enter_view(view, self.environment.now());
+        let has_certificate = self.core.chain().has_certificate_in(self.core.view());
+        let now = self.environment.now();
+        self.environment.clock.handle_view_end(has_certificate, &self.config, now);
+        self.pacemaker.enter_view(view, now);
+        self.availability.enter_view(view, now);
         self.core.enter_view(view);
         self.roles.enter_view(view, &mut self.environment.outbox);
         self.anchor_watch = AnchorWatch::default();

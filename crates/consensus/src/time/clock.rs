@@ -45,6 +45,8 @@ pub(crate) struct ClusterClock {
     adopted_offset_ms: Option<i64>,
     /// From the same moment. It contains `adopted_offset_ms`.
     range: Option<OffsetRange>,
+    /// The consecutive views before the current one that this node has left without their certificate.
+    failed_view_count: usize,
     offsets_from_median: ClockOffsets,
     announce_at: Timestamp,
 }
@@ -126,6 +128,12 @@ impl ClusterClock {
     /// After a suspension, all offsets from the monotonic time are outdated. The node needs a new median, as at its start.
     pub fn discard_peer_clocks(&mut self) {
         *self = Self { own_offset_ms: self.own_offset_ms, ..Self::default() };
+    }
+
+    /// B1: selects the time for the next view. It does not change when that view succeeds.
+    pub fn handle_view_end(&mut self, has_certificate: bool, config: &EpochConfig, now: Timestamp) {
+        self.failed_view_count = if has_certificate { 0 } else { self.failed_view_count + 1 };
+        self.adopt_median(config, now);
     }
 
     pub fn is_announcement_due(&self, now: Timestamp) -> bool {
@@ -232,6 +240,7 @@ impl ClusterClock {
             OffsetRange { min_ms, max_ms },
             &Vec::from_iter(voters.iter().map(find_range)),
             config.quorums().quorum,
+            self.failed_view_count,
         );
         // The own clock has no error from a message's delay.
         let own_ms = self.own_offset_ms;
