@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::SignedLosses;
+use super::requested_pages::RequestedPages;
 use crate::clock::Clock;
 use crate::peer::{Frame, JoinHandler, Peers};
 use crate::stored_blocks::{PageCertificates, StoredBlocks};
@@ -57,6 +58,7 @@ pub struct JoinService {
     /// The loss that was requested last, encoded as the item of a page.
     encoded_loss: Mutex<Option<(Digest, Vec<u8>)>>,
     permits: PeerPermits,
+    requested_pages: Arc<RequestedPages>,
     snapshot_replies: ReplyQueue,
     history_replies: ReplyQueue,
     repair_replies: ReplyQueue,
@@ -67,11 +69,13 @@ pub struct JoinService {
 pub struct JoinClient {
     pub clock: Clock,
     pub peers: Arc<Peers>,
+    requested_pages: Arc<RequestedPages>,
     replies: Receiver<(ReceivedReply, OwnedSemaphorePermit)>,
 }
 
 impl JoinClient {
     pub fn send_request(&self, peer: NodeId, request: JoinRequest) {
+        self.requested_pages.record_request(peer, &request);
         self.peers.send_frame(peer, Channel::CatchUp, Frame::JoinRequest(encode(&request).into()));
     }
 
@@ -98,10 +102,12 @@ impl JoinService {
         recorder: Arc<Mutex<SnapshotRecorder>>,
         losses: Arc<SignedLosses>,
     ) -> (Arc<Self>, [JoinClient; 4]) {
+        let requested_pages = Arc::<RequestedPages>::default();
         let [snapshot, history, repair, loss] = [(); 4].map(|()| {
             let (sender, replies) = crossbeam_channel::unbounded();
             let queue = ReplyQueue { permits: PeerPermits::default(), sender };
-            (queue, JoinClient { clock, peers: peers.clone(), replies })
+            let requested_pages = requested_pages.clone();
+            (queue, JoinClient { clock, peers: peers.clone(), requested_pages, replies })
         });
         let service = Arc::new(Self {
             clock,
@@ -112,6 +118,7 @@ impl JoinService {
             encoded_loss: Mutex::default(),
             provider: Mutex::default(),
             permits: PeerPermits::default(),
+            requested_pages,
             snapshot_replies: snapshot.0,
             history_replies: history.0,
             repair_replies: repair.0,
@@ -180,11 +187,9 @@ impl JoinHandler for Arc<JoinService> {
             JoinReply::Snapshot(_) => &self.snapshot_replies,
         };
         if let Some(permit) = queue.permits.try_acquire_permit(sender) {
-            // This is one of several threads, and the fetcher has one. It finds an error again.
             if let JoinReply::History { epoch, page } = &mut reply {
-                page.decode_batches().ok();
                 let epochs = self.stored_blocks.ledger.get_epochs();
-                epochs.get_committee(*epoch).and_then(|it| page.verify_signatures(it)).ok();
+                self.requested_pages.verify_requested_page(sender, *epoch, page, &epochs);
             }
             // This fails once the node has nothing more to fetch.
             queue.sender.send((ReceivedReply { sender, host_key, reply }, permit)).ok();
