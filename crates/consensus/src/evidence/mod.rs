@@ -72,8 +72,8 @@ pub(crate) struct Witness {
     /// The peers that have asked for all evidence.
     evidence_askers: BTreeSet<NodeId>,
     inbox: Inbox,
-    /// Each peer's last certificate, which heartbeats repeat.
-    last_certificates: BTreeMap<NodeId, Arc<Certificate>>,
+    /// Each peer's last certificate, which heartbeats repeat, and the epoch under which its votes were queued.
+    last_certificates: BTreeMap<NodeId, (Epoch, Arc<Certificate>)>,
     newest: NewestStatements,
     sharing: Sharing,
     relay: Relay,
@@ -258,8 +258,8 @@ impl Witness {
         let mut extractor = Extractor { epoch: *epoch, committee, accept_record };
         extractor.extract_from_message(sender, message);
         if let Some(certificate) = find_certificate(message)
-            && self.last_certificates.insert(sender, certificate.clone()).as_ref()
-                != Some(certificate)
+            && (self.last_certificates.insert(sender, (*epoch, certificate.clone())))
+                .is_none_or(|(last_epoch, last)| (last_epoch, &last) != (*epoch, certificate))
         {
             extractor.extract_from_certificate(certificate);
         }

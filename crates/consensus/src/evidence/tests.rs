@@ -3,7 +3,7 @@
 mod committed;
 mod delays;
 
-use nuvale_types::fixtures::{build_committee, sign_statement};
+use nuvale_types::fixtures::{build_certificate, build_committee, sign_statement};
 use nuvale_types::{
     BlockRef, Checkpoint, Digest, Header, Justification, NodeSignature, Signature, Statement,
 };
@@ -247,6 +247,18 @@ impl Node {
 }
 
 const CONFLICTING_VOTES: [EvidenceKind; 1] = [EvidenceKind::ConflictingVotes];
+
+#[test]
+fn a_certificate_under_a_false_epoch_does_not_hide_its_repetition() {
+    let mut node = Node::new(1);
+    let certificate = build_certificate(node.epochs.current(), node.ledger.0[0].header, 4);
+    let message = Message::Certificate(Arc::new(certificate));
+    let envelope = Envelope { epoch: Epoch(u64::MAX), message: message.clone() };
+    node.witness.handle_message(node.now, PEER_ID, &envelope, &node.epochs).unwrap();
+    node.receive_message(PEER_ID, message);
+    node.store_statements();
+    assert_eq!(node.list_newest(), [Statement::Vote(node.get_committed_id(1))]);
+}
 
 #[test]
 fn invalid_votes_do_not_displace_a_valid_one() {
