@@ -12,6 +12,10 @@ use nuvale_types::PublicKey;
 
 use crate::exit::{ClassifyError, UnavailableError, UsageError};
 
+/// Those whose values an error or the help may repeat.
+const ECHOED_VARIABLES: [&str; 4] =
+    ["NUVALE_CHECKPOINT_FILE", "NUVALE_CLUSTER", "NUVALE_LOG_FORMAT", "NUVALE_NO_COMPRESSION"];
+
 /// It is parsed at its first use, because clap would repeat an invalid value, which may have a PIN.
 #[derive(Clone)]
 pub struct KeyOption {
@@ -66,15 +70,24 @@ impl KeyOption {
 
 /// Exits with code 2 if anything but the key has a PIN, because messages repeat other arguments.
 pub fn reject_misplaced_pin() {
-    let has_pin = |text: &OsStr| text.to_string_lossy().to_lowercase().contains("pin-value=");
+    let has_pin = |text: &OsStr| {
+        let text = text.to_string_lossy().to_lowercase();
+        let attributes = text.replace("%3d", "=").replace('_', "-");
+        let has_attribute = ["pin=", "pin-value="].iter().any(|name| attributes.contains(name));
+        text.contains("pin-value=") || (text.contains("pkcs11:") && has_attribute)
+    };
     let arguments = Vec::from_iter(std::env::args_os());
+    let option_count = arguments.iter().take_while(|it| *it != "--").count();
+    let (options, operands) = arguments.split_at(option_count);
     let is_misplaced = |pair: &[OsString]| {
         has_pin(&pair[1])
             && pair[0] != "--key"
             && !pair[1].as_encoded_bytes().starts_with(b"--key=")
     };
-    let is_in_variable = std::env::var_os("NUVALE_CLUSTER").is_some_and(|it| has_pin(&it));
-    if is_in_variable || arguments.windows(2).any(is_misplaced) {
+    let variables = ECHOED_VARIABLES.into_iter().filter_map(std::env::var_os);
+    if variables.chain(operands.to_vec()).any(|it| has_pin(&it))
+        || options.windows(2).any(is_misplaced)
+    {
         let message =
             "only --key and NUVALE_KEY may have `pin-value=`; quote the whole pkcs11: URI\n";
         clap::Error::raw(clap::error::ErrorKind::InvalidValue, message).exit();

@@ -85,6 +85,15 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offse
     return syscall(SYS_pwrite64, descriptor, bytes, length, offset);
 }
 
+// Every read of a segment fails, even beyond its end, while the file that TEST_UNREADABLE_LOG_FILE names exists.
+ssize_t pread64(int descriptor, void *bytes, size_t length, off64_t offset) {
+    if (is_fault_active("TEST_UNREADABLE_LOG_FILE") && has_path_suffix(descriptor, ".segment")) {
+        errno = EIO;
+        return -1;
+    }
+    return syscall(SYS_pread64, descriptor, bytes, length, offset);
+}
+
 // Blocks while the file that TEST_HUNG_DISK_FILE names exists. Fails for the statement store while that of
 // TEST_FAILED_SYNC_FILE does.
 int fdatasync(int descriptor) {

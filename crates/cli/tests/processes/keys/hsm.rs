@@ -116,6 +116,22 @@ async fn each_unusable_uri_is_named_without_its_pin() {
 }
 
 #[tokio::test]
+async fn a_misplaced_uri_is_refused_without_its_pin() {
+    for attribute in ["pin-value=", "pin=", "pin_value=", "pin-value%3D"] {
+        let uri = format!("pkcs11:object=key?{attribute}{PIN}");
+        for invocation in [
+            Invocation::new("read").with_variable("NUVALE_CHECKPOINT_FILE", &uri),
+            Invocation::new("read").with_variable("NUVALE_LOG_FORMAT", &uri),
+            Invocation::new("verify").with_arguments([&uri]),
+            Invocation::new("verify --").with_arguments([format!("--key={uri}")]),
+        ] {
+            let outcome = invocation.expect_error(2, "only --key and NUVALE_KEY may have").await;
+            assert!(!outcome.stderr.contains(PIN), "{}", outcome.stderr);
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_key_file_that_others_can_read_is_reported() {
     let cluster = TestCluster::create(4).await;
     for (mode, is_reported) in [(0o600, false), (0o640, true), (0o604, true)] {

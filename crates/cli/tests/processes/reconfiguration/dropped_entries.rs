@@ -10,6 +10,7 @@ use nuvale_types::{Epoch, NodeId};
 use super::disaster::install_plan;
 use super::lost_state::{check_export, invoke_export};
 use crate::support::{TIMEOUT, TestCluster};
+use crate::system_faults::prepare_fault;
 use crate::wipe::invoke_wipe;
 
 const SURVIVOR_ID: NodeId = NodeId(0);
@@ -122,4 +123,16 @@ async fn a_segment_is_compared_without_its_header_and_at_any_path() {
     let wipe = invoke_wipe(&cluster, RETURNING_ID, "60s").with_path("--key", key_file);
     wipe.run().await.expect_exit_code(0);
     assert!(!nested_path.exists());
+}
+
+#[tokio::test]
+async fn a_segment_whose_reads_all_fail_is_not_wiped() {
+    let mut cluster = recover_with_dropped_entry(false).await;
+    fs::write(prepare_fault(&mut cluster, "TEST_UNREADABLE_LOG_FILE"), "").unwrap();
+    let key_file = cluster.resolve_path("operators/0.key");
+    let wipe = invoke_wipe(&cluster, RETURNING_ID, "60s").with_path("--key", key_file);
+    wipe.with_variables(&cluster.node_variables)
+        .expect_error(1, "cannot read the records of")
+        .await;
+    assert!(get_segment_path(&cluster, RETURNING_ID).exists());
 }
