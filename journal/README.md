@@ -26,6 +26,7 @@ Each design record has the problem, every option that was tried with its numbers
 - [Where the time goes in large clusters](large-cluster-time.md)
 - [Faulty nodes with roles](faulty-role-holders.md)
 - [Nominations, and why they were removed](nominations.md)
+- [Work that a peer's message causes](authorized-work.md)
 
 ## Speed of appends
 
@@ -58,12 +59,16 @@ Each design record has the problem, every option that was tried with its numbers
 
 ## Keys
 
+- [One state per PKCS #11 library](pkcs11-library-state.md)
 - [Signers](signers.md)
 - [Small proofs after many rotations](small-proofs.md)
 - [The security log, and blocking a key](security-log.md)
 
 ## Time
 
+- [Bounding a block time by the commit](acknowledged-times.md)
+- [Ranges of clocks](clock-ranges.md)
+- [Open limits of times and lists](open-limits-of-times-and-lists.md)
 - [Block times, and proving when](time.md)
 - [Close records and anchors](close-records.md)
 - [Indexing block times that come from anchors](time-index.md)
@@ -71,6 +76,8 @@ Each design record has the problem, every option that was tried with its numbers
 
 ## Storage and history
 
+- [Which branch a log or a signed loss belongs to](branch-identity.md)
+- [How a wipe recognizes dropped blocks](wipe-and-dropped-blocks.md)
 - [Storage: the write path, the indexes and recovery](storage.md)
 - [The archive](archive.md)
 - [An operator initializes each archive](archive-ownership.md)
@@ -100,6 +107,11 @@ Each design record has the problem, every option that was tried with its numbers
 - [The peak with envelopes and followers](envelope-load.md)
 - [Idempotency keys](idempotency-keys.md)
 - [Overlapping keyed rounds](keyed-overlap.md)
+- [Conflicts by key, a design for format version 3](conflicts-by-key.md)
+- [The terms of keys, and the key window](key-terms-and-window.md)
+- [Knowing that an epoch is current](current-epoch.md)
+- [One verdict for an entry that the epoch does not admit](append-verdicts.md)
+- [Earliest certificates for inboxes, lookups and statements](selection-certificates.md)
 - [Pushed inbox pages](inbox-push.md)
 - [Printing a million receipts](command-line.md)
 - [Other languages, and the size of receipts](gateway.md)
@@ -116,6 +128,7 @@ Each design record has the problem, every option that was tried with its numbers
 - [Fault injection](fault-injection.md)
 - [The load generator and the history checker](load-generator.md)
 - [The independent check](independent-check.md)
+- [Reviews of the fixes of 0.9.0, and open leads](reviews-of-0-9-0.md)
 - [Expected failures and the stages of CI](test-stages.md)
 - [Suspected bugs of the clients that did not reproduce](not-reproduced-clients.md)
 - [Suspected consensus bugs that were not reproduced or not fixed](not-reproduced-consensus.md)

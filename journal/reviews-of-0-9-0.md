@@ -1,0 +1,51 @@
+# Reviews of the fixes of 0.9.0, and open leads
+
+Independent models tested the build before the fixes, and then attacked each group of fixes on the real programs. They shared one machine with the builds,
+at a load average of 100 to 480, so none of their runs says anything about speed.
+
+## What the tests before the fixes found
+
+| Part | Finds | What held |
+|---|---|---|
+| The core | No connection over a round trip of 1 s (open) | 11 recorded histories with 590,000 entries, 489 power losses and 509 rounds of faults. No safety check failed. The three histories with 22 nodes stalled, probably for lack of CPU time, and were not repeated |
+| Clients | Nine. Five came with pushed inboxes and overlapping rounds, which no test had run against 0.8.0 | 411,000 keyed entries of four writers under faults |
+| Operators | Nine, with [one loss](bugs/bug-dropped-backup-became-history.md). Three broke the upgrade from 0.8.0 | 13 recoveries under keyed load, and 14 procedures on MinIO |
+
+## Verdicts on the changed rules
+
+| Rule | Model check | Review |
+|---|---|---|
+| B4 and S8: nothing is signed for a header that is ahead | The existing time models pass | Sound with an echo round. The gap without one is open |
+| B6, S1, S2, V1 | None added | Sound |
+| B1: ranges of clocks | The model of close signatures allows any time in the range | Accurate. It still stopped appends beside nodes that cannot vote ([the second fix](clock-ranges.md)) |
+| The confirmation of epochs | None | The quorum's branch is sound. It missed [the origin's key](bugs/bug-retired-host-key-counted-as-its-successor.md), and the certificate's branch rests on the client's clock (open) |
+| The key window | None | Sound for clocks that are ahead, and not for clocks that were behind from the first start (open) |
+| J5: a wipe and dropped blocks | None added | It [skipped unreadable segments](bugs/bug-wipe-erased-unscanned-segments.md) |
+| [Conflicts by key](conflicts-by-key.md) | Passes, with 17 mutations | Not built and not reviewed yet |
+
+Each of the first three reviews broke the fixes that it attacked. Two fixes had caused a new bug: the decoding of `Idempotency-Key`, and the limit on a key's addresses.
+
+No independent test has run the new Python SDK, so its HSM fixes and a writer's recovery after `--resume` rest on their own tests. Nor has one attacked the fixes of exports, resumed inboxes, nginx and the demo.
+
+## Leads that nobody has tried
+
+All are from reading, unless they have a figure.
+
+| Area | Lead |
+|---|---|
+| Leaders | Passing through a skipped view can suspend a leader that nobody has judged. A lag of over 64 blocks resets the watchdog. With 300 ms on every link, a nearly idle ledger changed its view 5 to 9 times in 15 s |
+| `enclave-only` | With only a majority, B6 may now end its leader's view |
+| Catch-up | Its threads have a low priority, and one wiped node did not catch up in 60 s on saturated cores. Compare with 0.8.0 |
+| Evidence | `StoreEvidence` and `StoreEpochs` block the consensus thread on a full disk, which also stops the relay of statements |
+| Epochs | The counts of `f + 1` in the audit's failover and in `status` do not confirm the epoch. A found key needs no confirmation, so a repeat could get its receipt without a quorum |
+| Keys | Three nodes that lag across a key's expiry and reuse could answer with its old use. `fill_gap` reads the archive on the thread that flushes the index. A writer's known length may outlive an unproved tail |
+| Dropped branches | A loss that ends in a plan's uncertified blocks counts as kept. An auditor without the recovery's proof may accept a dropped certificate. `recovery export` may report a dropped history as held. `status --verify` compares no samples between nodes |
+| Signed losses | One node's refusal makes the audit skip blocks that another has restored |
+| Copies | One bucket under two host names may count as two copies. `nuvale node` as root in a service's directory is not refused |
+| Lists | A part of one line, followed by a part without its first line, seems to verify as one list |
+
+## Costs that were not timed
+
+- A lookup of 62 to 510 keys uses gRPC again, and a polling follower pays a search for certificates per page.
+- A gRPC connection yields every 22 KiB.
+- A removal reads whole copies. Payment messages take 0.53 stored bytes per payload byte instead of 0.41 at 3,000/s, and 0.35 instead of 0.30 at 30,000/s, in one run each.
