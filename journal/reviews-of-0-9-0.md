@@ -21,11 +21,18 @@ at a load average of 100 to 480, so none of their runs says anything about speed
 | The confirmation of epochs | None | The quorum's branch is sound. It missed [the origin's key](bugs/bug-retired-host-key-counted-as-its-successor.md), and the certificate's branch rests on the client's clock (open) |
 | The key window | None | Sound for clocks that are ahead, and not for clocks that were behind from the first start (open) |
 | J5: a wipe and dropped blocks | None added | It [skipped unreadable segments](bugs/bug-wipe-erased-unscanned-segments.md) |
+| J4, J7: [the branch of a log or a loss](branch-identity.md) | None added | Held on a loss and a recovery of 0.8.0, with wipes and an unproved tail |
+| C6: no revoked key returns. J5: a removal reads whole copies. B1: a suspension | None added | Held on real processes. No machine was suspended |
+| The relay of statements from a stalled store | None added | No use against an honest node. Beside 0.8.0 and with more than `f` hung stores, its pages fill those nodes' queues and appends stop (open). A cap on unanswered pages would end that, but serves only old nodes |
+| The limits of evidence | | The argument justifies an instant, and not 1.5 s |
+| [Open limits of times and lists](open-limits-of-times-and-lists.md) | | An echoed block must keep its time, also if its echoes are withheld: one lock among five reports looks like two liars and a receipt. The argument on lists covers a deliberate editor, and not an accident |
 | [Conflicts by key](conflicts-by-key.md) | Passes, with 17 mutations | Not built and not reviewed yet |
 
-Each of the first three reviews broke the fixes that it attacked. Two fixes had caused a new bug: the decoding of `Idempotency-Key`, and the limit on a key's addresses.
+Each of the four reviews found a bug in the fixes that it attacked. Five were new: the decoding of `Idempotency-Key`, the limit on a key's addresses, a panic in the wipe's scan, a slow audit, and that relay.
+The confirmation of epochs also costs reads without a quorum.
 
-No independent test has run the new Python SDK, so its HSM fixes and a writer's recovery after `--resume` rest on their own tests. Nor has one attacked the fixes of exports, resumed inboxes, nginx and the demo.
+No independent test has run the new Python SDK, so its HSM fixes and a writer's recovery after `--resume` rest on their own tests. Nor has one attacked the fixes of exports, resumed inboxes, nginx and the demo,
+or the second fixes of the clocks, the wipe's scan, the security log and the audit's turns.
 
 ## Leads that nobody has tried
 
@@ -35,6 +42,7 @@ All are from reading, unless they have a figure.
 |---|---|
 | Leaders | Passing through a skipped view can suspend a leader that nobody has judged. A lag of over 64 blocks resets the watchdog. With 300 ms on every link, a nearly idle ledger changed its view 5 to 9 times in 15 s |
 | `enclave-only` | With only a majority, B6 may now end its leader's view |
+| Peers | The batches of an unrequested `CommittedPage` are still decoded |
 | Catch-up | Its threads have a low priority, and one wiped node did not catch up in 60 s on saturated cores. Compare with 0.8.0 |
 | Evidence | `StoreEvidence` and `StoreEpochs` block the consensus thread on a full disk, which also stops the relay of statements |
 | Epochs | The counts of `f + 1` in the audit's failover and in `status` do not confirm the epoch. A found key needs no confirmation, so a repeat could get its receipt without a quorum |

@@ -8,7 +8,7 @@
 
 **Fix.** The command looks the keys up before a pipe's first line. If a committed key follows an unused one, it buffers the pipe up to the last committed key, and compares that like a file.
 
-**Cost.** An input of one line needs that lookup too, and so a quorum.
+**Cost.** An input of one line needs that lookup too, and so a quorum. While the command buffers, a producer that awaits each receipt blocks it. It says so on stderr, and waits as for any other input.
 
 **Still open.** A retry with a single file is not compared with `K/2`. That would add a quorum and a lookup to every single payment, and refuse `2027` after an unrelated `2027/2`.
 

@@ -1,6 +1,7 @@
 //! Tells a faulty node from a faulty ledger, for a source that may read from any node.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
 
 use nuvale_execution::{BlockKey, CommittedState};
 use nuvale_types::NodeId;
@@ -17,7 +18,7 @@ pub(crate) struct Failover {
     remaining_nodes: VecDeque<NodeId>,
     /// The last committed block at the start of each round that failures have started.
     round_starts: Vec<BlockKey>,
-    slow_turn_count: usize,
+    turns: Turns,
     pinned_node: Option<NodeId>,
     /// The nodes that sent records of the current pipeline.
     senders: Vec<NodeId>,
@@ -26,22 +27,15 @@ pub(crate) struct Failover {
 
 impl Failover {
     pub fn new(source: NodeSource) -> Self {
-        let (remaining_nodes, round_starts, slow_turn_count, senders, defects) = Default::default();
+        let (remaining_nodes, round_starts, turns, senders, defects) = Default::default();
         let pinned_node = None;
-        Self {
-            source,
-            remaining_nodes,
-            round_starts,
-            slow_turn_count,
-            pinned_node,
-            senders,
-            defects,
-        }
+        Self { source, remaining_nodes, round_starts, turns, pinned_node, senders, defects }
     }
 
     /// The audit continues on any node.
     pub fn unpin_node(&mut self) {
         (self.remaining_nodes, self.round_starts, self.pinned_node) = Default::default();
+        self.turns.started_at = None;
     }
 
     pub fn record_sender(&mut self, node_id: NodeId) {
@@ -79,7 +73,7 @@ impl Failover {
             }
             // Every node may be slow, as on a slow link.
             Interruption::Error(AuditError::SlowNode { .. }) => {
-                self.slow_turn_count += 1;
+                self.turns.slow_count += 1;
                 match self.remaining_nodes.is_empty() {
                     true => self.round_starts.clear(),
                     false => self.remaining_nodes.extend(self.pinned_node),
@@ -89,7 +83,10 @@ impl Failover {
             Interruption::Error(AuditError::Client(_)) if self.pinned_node.is_none() => {
                 return Err(interruption);
             }
-            Interruption::Error(_) => {}
+            Interruption::Error(_) => {
+                self.turns.failure_duration +=
+                    self.turns.started_at.map_or(Duration::ZERO, |it| it.elapsed());
+            }
         }
         let (tip, nodes) = (state.get_epoch_and_height(), &committee.configuration().nodes);
         // A node that has lacked earlier blocks may have the next ones.
@@ -109,8 +106,38 @@ impl Failover {
         };
         self.pinned_node = Some(node_id);
         self.senders.clear();
-        // The window doubles after a turn of each node, so that the turns outlast any run of uncommitted blocks.
-        let factor = 2u32.saturating_pow((self.slow_turn_count / nodes.len()) as u32);
-        Ok(self.source.pin_node(node_id, INITIAL_RATE_WINDOW * factor).read_from(state))
+        self.turns.started_at = Some(Instant::now());
+        Ok(self.source.pin_node(node_id, self.turns.get_rate_window(nodes.len())).read_from(state))
+    }
+}
+
+/// Of the nodes to which the audit has been pinned.
+#[derive(Default)]
+struct Turns {
+    slow_count: usize,
+    /// The sum over the turns that have ended with another error.
+    failure_duration: Duration,
+    started_at: Option<Instant>,
+}
+
+impl Turns {
+    /// It doubles after a slow turn of each node, so that the turns outlast any run of uncommitted blocks.
+    /// It also outlasts the failures, or a slow node with the only copy would get a small share of the time.
+    fn get_rate_window(&self, node_count: usize) -> Duration {
+        let factor = 2u32.saturating_pow((self.slow_count / node_count) as u32);
+        (INITIAL_RATE_WINDOW * factor).max(self.failure_duration)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_node_gets_as_much_time_as_the_failures_of_the_others_have_taken() {
+        let mut turns = Turns { slow_count: 4, ..Turns::default() };
+        assert_eq!(turns.get_rate_window(4), 2 * INITIAL_RATE_WINDOW);
+        turns.failure_duration = 6 * INITIAL_RATE_WINDOW;
+        assert_eq!(turns.get_rate_window(4), turns.failure_duration);
     }
 }

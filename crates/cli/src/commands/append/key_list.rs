@@ -9,6 +9,7 @@ use nuvale_client::{Client, Envelope, KeyedWriter};
 
 use super::convert_append_error;
 use super::input::{Payload, Payloads};
+use crate::output::print_progress;
 
 /// How many keys beyond the input, or beyond the last committed one, are looked up.
 const PROBE_LENGTH: u64 = 1024;
@@ -69,6 +70,9 @@ impl KeyList {
         if !committed[..count].contains(&false) {
             return Ok(payloads);
         }
+        print_progress(format_args!(
+            "entry {count} of this idempotency key is committed and an earlier one is not: reading {count} entries before appending any"
+        ));
         let buffered: Vec<Payload> = payloads.by_ref().take(count).collect::<Result<_, _>>()?;
         let entries = (0..).zip(buffered.clone().into_iter().map(Ok));
         self.check_later_keys(writer, entries, buffered.len() as u64).await?;
