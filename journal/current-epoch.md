@@ -27,7 +27,10 @@ After the `f + 1` answers have arrived, the client needs one of these. It asks a
 
 A client that reaches no quorum asks one node for a commit, and so gets the first. The lease expires on the monotonic and on the wall clock, because the former stops in a suspension.
 
-So a client relies on an ended epoch for 1 s, plus what a leader can postdate a block, plus what the client's clock is behind. No client can avoid some interval, because
+A process's first confirmation takes no such certificate. It needs the quorum, or after 250 ms a certificate that is dated after the confirmation began. Without that rule, the original
+case still failed in one of five runs: a follower that started within a second of the change believed the liars' last certificate. It costs each process one query of a quorum, which was not timed.
+
+So a running client relies on an ended epoch for 1 s, plus what a leader can postdate a block, plus what the client's clock is behind. No client can avoid some interval, because
 an epoch can end while any confirmation is in transit. In the second case the quorum does not pass its read barrier: that would stall every follower and keyed writer during
 a leader change. It matters only if a whole quorum of the ended epoch is faulty, retired or cut off from the change, which exceeds the fault model.
 

@@ -32,7 +32,7 @@ Each of the four reviews found a bug in the fixes that it attacked. Five were ne
 The confirmation of epochs also costs reads without a quorum.
 
 No independent test has run the new Python SDK, so its HSM fixes and a writer's recovery after `--resume` rest on their own tests. Nor has one attacked the fixes of exports, resumed inboxes, nginx and the demo,
-or the second fixes of the clocks, the wipe's scan, the security log and the audit's turns.
+or the second fixes of the clocks, the wipe's scan, the security log, the audit's turns and a process's first confirmation of its epoch.
 
 ## Leads that nobody has tried
 
@@ -51,6 +51,23 @@ All are from reading, unless they have a figure.
 | Signed losses | One node's refusal makes the audit skip blocks that another has restored |
 | Copies | One bucket under two host names may count as two copies. `nuvale node` as root in a service's directory is not refused |
 | Lists | A part of one line, followed by a part without its first line, seems to verify as one list |
+
+## What the fixes cost
+
+A quiet 32-core machine without IFMA ran 96e092ba and ee6dcc15 alternately, three times each, with release builds and each one's own generator. No request failed.
+The figures are the medians of p50 / p99 in ms, with the worst p99 in parentheses.
+
+| Load | 0.8.0 | With the fixes |
+|---|---|---|
+| 150,000/s for 10 s | 10.6 / 19.0 (21.8) | 10.4 / 15.6 (28.1) |
+| 3,000/s | 4.6 / 6.6 (8.0) | 4.0 / 5.9 (9.5) |
+| The peak with two nodes down | 9.3 / 13.6 (13.8) | 9.5 / 13.8 (19.1) |
+| The peak on 4,000 connections | 34.9 / 53.4 (55.9) | 33.2 / 47.6 (67.5) |
+| `envelopes.toml` at 15,000/s | 12.7 / 67.5 (91.7) | 10.4 / 66.2 (100.2) |
+| Its delivery to the inboxes | 17.0 / 48.5 (55.6) | 20.9 / 50.8 (67.9) |
+
+Only the inbox's median is worse in every run. Its pushed pages wait up to 16 ms, which is a guess at the cause. The worst runs of the first four rows are all from one repetition, whose host withheld CPU time.
+The ranges overlap, so no gain is established.
 
 ## Costs that were not timed
 

@@ -1,5 +1,6 @@
 //! How recently the newest known epoch was the ledger's current one.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use nuvale_types::VerifiedCertificate;
@@ -23,17 +24,32 @@ impl ClockReading {
         let times = self.1 - EPOCH_LEASE_DURATION..SystemTime::now() + EPOCH_LEASE_DURATION;
         certificate.get_time().is_some_and(|time| times.contains(&SystemTime::from(time)))
     }
+
+    pub fn precedes_certificate(self, certificate: &VerifiedCertificate) -> bool {
+        self.is_covered_by(certificate)
+            && certificate.get_time().is_some_and(|time| self.1 <= SystemTime::from(time))
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct EpochLease {
     /// The start of the last query in which a quorum had no newer epoch. It holds for later epochs too.
     start: Mutex<Option<ClockReading>>,
+    /// Until the first confirmation, the newest known epoch may have ended at any time before the process started.
+    is_initialized: AtomicBool,
     /// Locked while a request of the process renews the lease.
     pub renewal_lock: tokio::sync::Mutex<()>,
 }
 
 impl EpochLease {
+    pub fn is_initialized(&self) -> bool {
+        self.is_initialized.load(Ordering::Acquire)
+    }
+
+    pub fn mark_initialized(&self) {
+        self.is_initialized.store(true, Ordering::Release);
+    }
+
     pub fn record_confirmation(&self, started_at: ClockReading) {
         let mut start = self.start.lock();
         if start.is_none_or(|start| start.0 < started_at.0) {

@@ -1,8 +1,8 @@
 //! One of `max_faulty + 1` voters is honest only while their epoch lasts. Afterward the operators may have
 //! raised `max_faulty` or retired a stolen key. So their answers count once the epoch is known to be current.
 //!
-//! A recent certificate shows that, and a busy client has one without a request. On an idle ledger a quorum
-//! states that it has no newer epoch. `journal/current-epoch.md` has the alternatives.
+//! A recent certificate shows that, and a busy client has one without a request. On an idle ledger, and the first time,
+//! a quorum states that it has no newer epoch. `journal/current-epoch.md` has the alternatives.
 
 use std::time::Duration;
 
@@ -64,10 +64,11 @@ impl Client {
         let (lease, time) = (self.cluster().get_epoch_lease(), ClockReading::read_clocks());
         let is_confirmed = || {
             lease.covers_time(time)
-                || self
-                    .get_trusted_checkpoint()
-                    .certificate
-                    .is_some_and(|it| time.is_covered_by(&it))
+                || lease.is_initialized()
+                    && self
+                        .get_trusted_checkpoint()
+                        .certificate
+                        .is_some_and(|it| time.is_covered_by(&it))
         };
         if is_confirmed() {
             return Ok(());
@@ -81,10 +82,12 @@ impl Client {
     }
 
     async fn renew_epoch_lease(&self, time: ClockReading) -> Result<(), Error> {
-        let started_at = ClockReading::read_clocks();
+        let (lease, started_at) = (self.cluster().get_epoch_lease(), ClockReading::read_clocks());
+        let is_initialized = lease.is_initialized();
         // A recovering node sends epoch proofs, but no certificate.
         let fetch_recent_certificate = |node: Node| async move {
-            let is_recent = time.is_covered_by(&node.clone().fetch_newest_certificate().await?);
+            let certificate = node.clone().fetch_newest_certificate().await?;
+            let is_recent = is_initialized && time.is_covered_by(&certificate);
             if !is_recent {
                 node.fetch_epochs().await?;
             }
@@ -94,7 +97,11 @@ impl Client {
         let request_commit = |node: Node| async move {
             node.clone().get_status(GetStatusRequest { awaits_commit: true }).await?;
             let error = || NodeError::Unavailable("it has no recent certificate".into());
-            fetch_recent_certificate(node).await?.then_some(()).ok_or_else(error)
+            let is_recent = match is_initialized {
+                true => fetch_recent_certificate(node).await?,
+                false => time.precedes_certificate(&node.fetch_newest_certificate().await?),
+            };
+            is_recent.then_some(()).ok_or_else(error)
         };
         let wait_for_commit = async {
             tokio::time::sleep(CONFIRMATION_TIMEOUT).await;
@@ -103,11 +110,12 @@ impl Client {
         tokio::select! {
             answers = self.collect_quorum_answers(fetch_recent_certificate, |it| *it) => {
                 if !answers?.contains(&true) {
-                    self.cluster().get_epoch_lease().record_confirmation(started_at);
+                    lease.record_confirmation(started_at);
                 }
             }
             Ok(()) = wait_for_commit => {}
         }
+        lease.mark_initialized();
         Ok(())
     }
 }

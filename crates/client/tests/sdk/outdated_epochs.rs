@@ -39,6 +39,8 @@ async fn start_with_change(
         mock.lock_ledger()
             .commit_entries(StreamKey { stream_id: KEYED_STREAM_ID, ..STREAM }, &[stored]);
     }
+    // The liars have a recent certificate.
+    mock.lock_ledger().commit_recent_block();
     let behavior = Behavior::ServeWithOmissions(Arc::new(mock.lock_ledger().clone().into()));
     let mut configuration = mock.genesis.clone();
     edit(&mut configuration);
