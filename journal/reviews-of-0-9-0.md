@@ -42,6 +42,7 @@ All are from reading, unless they have a figure.
 |---|---|
 | Leaders | Passing through a skipped view can suspend a leader that nobody has judged. A lag of over 64 blocks resets the watchdog. With 300 ms on every link, a nearly idle ledger changed its view 5 to 9 times in 15 s |
 | `enclave-only` | With only a majority, B6 may now end its leader's view |
+| Large clusters | The timed simulation shows slow returns with 7 and 31 nodes. With 100 nodes at a tenth of the peak it failed no append, so that fault has no test |
 | Peers | The batches of an unrequested `CommittedPage` are still decoded |
 | Catch-up | Its threads have a low priority, and one wiped node did not catch up in 60 s on saturated cores. Compare with 0.8.0 |
 | Evidence | `StoreEvidence` and `StoreEpochs` block the consensus thread on a full disk, which also stops the relay of statements |
@@ -73,4 +74,6 @@ The ranges overlap, so no gain is established.
 
 - A lookup of 62 to 510 keys uses gRPC again, and a polling follower pays a search for certificates per page.
 - A gRPC connection yields every 22 KiB.
+- A follower of an idle ledger, also a pinned one, now asks other nodes to confirm its epoch. A pinned gateway with 64 followers opened a new connection to one other node at least every 10 s for a minute, and kept the last.
+  An earlier reproduction that waits for that node to have no connection therefore fails. The vanished client's own connection still ends after 100 to 110 s, as in 0.8.0.
 - A removal reads whole copies. Payment messages take 0.53 stored bytes per payload byte instead of 0.41 at 3,000/s, and 0.35 instead of 0.30 at 30,000/s, in one run each.
