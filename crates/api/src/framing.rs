@@ -25,6 +25,8 @@ pub const MAX_PIPELINED_READS: usize = 1024;
 /// The longest request on such a connection. It is part of [`FRAMED_READ_PROTOCOL`], because a node
 /// closes the connection at a longer one.
 pub const MAX_FRAMED_QUERY_BYTES: usize = 1024;
+/// The same for [`Query::LookUpKeys`], which has room for 512 keys. Every node with that method accepts it.
+pub const MAX_FRAMED_LOOKUP_BYTES: usize = 9 << 10;
 
 /// Of `AppendRequest::submissions`.
 pub const SUBMISSIONS_FIELD_TAG: u32 = 2;
@@ -115,6 +117,16 @@ impl From<Result<AppendResponse, Status>> for FramedAppendResponse {
 impl FramedAppendResponse {
     pub fn into_result(self) -> Result<AppendResponse, Status> {
         self.response.ok_or_else(|| Status::new(self.status_code.into(), self.status_message))
+    }
+}
+
+impl Query {
+    /// The longest frame that may carry this query.
+    pub fn get_max_frame_bytes(&self) -> usize {
+        match self {
+            Self::LookUpKeys(_) => MAX_FRAMED_LOOKUP_BYTES,
+            _ => MAX_FRAMED_QUERY_BYTES,
+        }
     }
 }
 

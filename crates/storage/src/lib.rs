@@ -53,8 +53,8 @@ pub use join::{
 };
 pub use ledger::{
     BlockPage, BlockSpan, CertifiedGroup, CopyVerifier, EntrySelector, HistoryScan, HistoryStatus,
-    Holding, HoldingRange, Holdings, Leaf, Ledger, LedgerReader, LedgerWriter, MAX_READ_BLOCKS,
-    SampledAnswer, StorageStatus, VerificationError, VerificationProgress,
+    Holding, HoldingRange, Holdings, KeyOutcome, Leaf, Ledger, LedgerReader, LedgerWriter,
+    MAX_READ_BLOCKS, SampledAnswer, StorageStatus, VerificationError, VerificationProgress,
 };
 pub use log::{
     Damage, DamageCause, DamagedBlock, Extent, LogItem, LogOffset, LogReader, LogScanner,

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use nuvale_api::framing::{Answer, MAX_FRAMED_QUERY_BYTES, Query};
+use nuvale_api::framing::{Answer, Query};
 use nuvale_api::proto::{
     FindKeysRequest, FindKeysResponse, GetProofResponse, ListStreamsRequest, ListStreamsResponse,
     ReadRequest, ReadResponse, ReadStreamRequest, ReadStreamResponse, SelectEntriesRequest,
@@ -107,7 +107,7 @@ impl Node {
 
     async fn send_query(&mut self, query: Query) -> Result<Answer, NodeError> {
         let (state, committee) = (&self.client.0, self.client.cluster().get_committee());
-        let fits_frame = query.encoded_len() + REQUEST_ID_BYTES <= MAX_FRAMED_QUERY_BYTES;
+        let fits_frame = query.encoded_len() + REQUEST_ID_BYTES <= query.get_max_frame_bytes();
         if let Some(node) = committee.find_node(self.id).filter(|_| fits_frame) {
             // A read and its confirmations.
             let kept_count = 1 + committee.quorums().max_faulty;
@@ -137,6 +137,9 @@ impl Node {
             }
             Query::FindKeys(request) => {
                 Answer::FindKeys(rpc.find_keys(request).await?.into_inner())
+            }
+            Query::LookUpKeys(request) => {
+                Answer::LookUpKeys(rpc.look_up_keys(request).await?.into_inner())
             }
             Query::GetConsistencyProof(request) => {
                 Answer::Proof(rpc.get_consistency_proof(request).await?.into_inner())

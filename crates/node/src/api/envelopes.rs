@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use nuvale_api::encode_hashes;
 use nuvale_api::proto::{self, select_entries_request::Selector};
 use nuvale_storage::{EntrySelector, LedgerReader, StorageError};
-use nuvale_types::envelope::{KEYED_STREAM_ID, KeyDigest, MAX_LOOKUP_KEYS};
 use nuvale_types::limits::MAX_READ_LEAVES;
-use nuvale_types::{ClientRole, Entry, Position, StreamHead, StreamKey};
+use nuvale_types::{ClientRole, Entry, Position};
 use tokio::time::{Instant, sleep, timeout_at};
 use tonic::Status;
 
@@ -21,14 +19,11 @@ use super::read::{
 const POLL_INTERVAL: Duration = Duration::from_millis(4);
 /// A repeating request is answered at most this often.
 const PUSH_INTERVAL: Duration = Duration::from_millis(16);
-/// A lookup of this many keys takes about 0.2 ms from memory, and does not wait for the member's reads.
-const MAX_APPEND_LOOKUP_KEYS: usize = 1024;
 /// A search for more entries runs in the read pool, even if it is in memory.
 const MAX_BRIEF_COUNT: u64 = 64;
 /// The newest certificate dates a page if it is at most this much later than one without the page's entries.
 const MAX_SHARED_CERTIFICATE_DELAY_MS: u64 = 500;
-/// What a response takes per key, and per proof.
-const KEY_MATCH_BYTES: usize = 16;
+/// What a response takes per proof.
 const MAX_PROOF_BYTES: usize = 4 << 10;
 
 fn authorize_selector(call: &Call, selector: Option<Selector>) -> Result<EntrySelector, Status> {
@@ -236,90 +231,4 @@ async fn select_page(
     };
     call.record_runs("SelectEntries", None, &response.runs);
     Ok((response, size, time_ms))
-}
-
-/// Returns the head, and a size of the ledger that includes it.
-async fn wait_for_stream_length(
-    call: &Call,
-    stream: StreamKey,
-    length: u64,
-    wait: Duration,
-) -> (StreamHead, u64) {
-    let (ledger, deadline) = (&call.served.ledger, Instant::now() + wait);
-    loop {
-        let earlier_size = call.served.committed_size.get_size();
-        let head = ledger.get_stream_head(stream);
-        if head.next_sequence >= length
-            || Instant::now() >= deadline
-            || timeout_at(deadline, call.served.committed_size.wait_for_size(earlier_size + 1))
-                .await
-                .is_err()
-        {
-            return (head, ledger.get_certificate().map_or(0, |it| it.checkpoint().size));
-        }
-    }
-}
-
-pub async fn find_keys(
-    call: Call,
-    request: proto::FindKeysRequest,
-) -> Result<proto::FindKeysResponse, Status> {
-    let ClientRole::Member(member_id) = call.role else {
-        return Err(call.deny_call("only a member has idempotency keys"));
-    };
-    let digests = match request.key_digests.as_chunks() {
-        (digests, []) if digests.len() <= MAX_LOOKUP_KEYS => {
-            Vec::from_iter(digests.iter().copied().map(KeyDigest))
-        }
-        _ => {
-            return Err(Status::invalid_argument(format!(
-                "key_digests must be up to {MAX_LOOKUP_KEYS} values of 16 bytes"
-            )));
-        }
-    };
-    let (stream, length) =
-        (StreamKey { member_id, stream_id: KEYED_STREAM_ID }, request.min_length);
-    let wait = get_wait(proto::Freshness { wait_ms: request.wait_ms, ..Default::default() });
-    let (newest_head, size) = wait_for_stream_length(&call, stream, length, wait).await;
-    let (Position(start), key_count) = (get_visible_start(&call), digests.len());
-    let (is_exact, client_time_ms) = (request.is_length_exact, request.client_time_ms);
-    let turn_request_id =
-        call.served.turn_requests.update_member(member_id, request.turn_request_id);
-    let read = move |reader: LedgerReader<'_>| {
-        let head = match is_exact && length < newest_head.next_sequence {
-            true => read_earlier_head(reader, stream, length, size)?,
-            false => newest_head,
-        };
-        let sequences =
-            reader.find_keys(member_id, &digests, start.min(size)..size, client_time_ms)?;
-        let matches = (0..).zip(sequences).filter_map(|(key_index, sequence)| {
-            Some(proto::KeyMatch {
-                key_index,
-                sequence: sequence.filter(|it| *it < head.next_sequence)?,
-            })
-        });
-        let StreamHead { next_sequence, last_leaf_hash } = head;
-        let head = Some(proto::StreamHead {
-            next_sequence,
-            last_leaf_hash: encode_hashes(&[last_leaf_hash]),
-        });
-        Ok(proto::FindKeysResponse { head, matches: matches.collect(), turn_request_id })
-    };
-    match key_count <= MAX_APPEND_LOOKUP_KEYS {
-        true => call.read_for_append(read).await.and_then(|it| call.check_role().map(|()| it)),
-        false => call.read_ledger(key_count * KEY_MATCH_BYTES, read).await,
-    }
-}
-
-/// The head that `stream` had at `length` entries, which are among the first `size` leaves.
-fn read_earlier_head(
-    reader: LedgerReader<'_>,
-    stream: StreamKey,
-    length: u64,
-    size: u64,
-) -> Result<StreamHead, StorageError> {
-    let Some(sequence) = length.checked_sub(1) else { return Ok(StreamHead::EMPTY) };
-    let entry = reader.read_stream(stream, Some(sequence), 1, 0, size)?.pop();
-    let (_, entry) = entry.ok_or(StorageError::MissingHistory)?;
-    Ok(StreamHead { next_sequence: length, last_leaf_hash: entry.compute_leaf_hash() })
 }

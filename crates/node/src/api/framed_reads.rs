@@ -14,7 +14,7 @@ use futures::future::{AbortHandle, Aborted, BoxFuture, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, SinkExt, StreamExt};
 use nuvale_api::framing::{
-    Answer, MAX_FRAMED_QUERY_BYTES, MAX_PIPELINED_READS, MessageCodec, Query,
+    Answer, MAX_FRAMED_LOOKUP_BYTES, MAX_PIPELINED_READS, MessageCodec, Query,
 };
 use nuvale_api::proto::{FramedReadRequest, FramedReadResponse, SelectEntriesRequest};
 use nuvale_api::turn_pacer::record_request;
@@ -25,7 +25,7 @@ use super::call::{CALL_COST_BYTES, Call, ServedLedger};
 use super::connection::{Caller, ClientConnection};
 use super::idle::IdleTimer;
 use super::read_pool::lower_thread_priority;
-use super::{envelopes, read};
+use super::{envelopes, keys, read};
 use crate::budget::Charge;
 use crate::threads::ConnectionThreads;
 
@@ -50,7 +50,7 @@ pub async fn serve_framed_reads(
     static SESSION_COUNT: AtomicUsize = AtomicUsize::new(0);
     connection.move_to_current_runtime()?;
     let caller = connection.caller.clone();
-    let mut frames = Framed::new(connection, MessageCodec::new(MAX_FRAMED_QUERY_BYTES));
+    let mut frames = Framed::new(connection, MessageCodec::new(MAX_FRAMED_LOOKUP_BYTES));
     // In TLS 1.3 the client learns only from the first data that its key was accepted.
     frames.send(FramedReadResponse::default()).await?;
     let (reads, cancellations) = Default::default();
@@ -85,7 +85,8 @@ async fn answer_query(call: Call, query: Query) -> Result<(Answer, Option<Repeti
         Query::SelectEntries(request) => {
             Answer::SelectEntries(envelopes::select_entries(call, request).await?)
         }
-        Query::FindKeys(request) => Answer::FindKeys(envelopes::find_keys(call, request).await?),
+        Query::FindKeys(request) => Answer::FindKeys(keys::find_keys(call, request).await?),
+        Query::LookUpKeys(request) => Answer::LookUpKeys(keys::look_up_keys(call, request).await?),
         Query::GetConsistencyProof(request) => {
             Answer::Proof(read::get_consistency_proof(call, request).await?)
         }
@@ -164,6 +165,10 @@ impl Session {
             self.cancellations.get(&request_id).inspect(|read| read.abort());
             return Ok(());
         };
+        let max_bytes = query.get_max_frame_bytes();
+        if query.encoded_len() > max_bytes {
+            return Err(io::Error::other(format!("a request exceeds {max_bytes} bytes")));
+        }
         self.start_query(request_id, query, Duration::ZERO)
     }
 

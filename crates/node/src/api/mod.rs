@@ -15,6 +15,7 @@ mod grpc;
 mod grpc_requests;
 mod idle;
 mod intake;
+mod keys;
 mod message;
 mod read;
 mod read_budget;
@@ -143,7 +144,12 @@ impl Ledger for Service {
 
     async fn find_keys(&self, request: Request<FindKeysRequest>) -> Reply<FindKeysResponse> {
         let call = Call::start(&self.served, &request)?;
-        Ok(Response::new(envelopes::find_keys(call, request.into_inner()).await?))
+        Ok(Response::new(keys::find_keys(call, request.into_inner()).await?))
+    }
+
+    async fn look_up_keys(&self, request: Request<LookUpKeysRequest>) -> Reply<LookUpKeysResponse> {
+        let call = Call::start(&self.served, &request)?;
+        Ok(Response::new(keys::look_up_keys(call, request.into_inner()).await?))
     }
 
     async fn find_positions(

@@ -57,7 +57,7 @@ pub use certificates::CertifiedGroup;
 pub use challenge::SampledAnswer;
 use durable_size::DurableSize;
 pub use entries::Leaf;
-pub use envelope_index::EntrySelector;
+pub use envelope_index::{EntrySelector, KeyOutcome};
 use envelope_index::{EnvelopeIndex, KeyWindow};
 pub(crate) use history::History;
 pub use history::HistoryStatus;
@@ -187,6 +187,12 @@ impl Ledger {
 
     pub fn get_epochs(&self) -> Arc<EpochChain> {
         self.index.read().epochs.clone()
+    }
+
+    /// The number of readable leaves, and the epochs at that size.
+    pub fn get_size_and_epochs(&self) -> (u64, Arc<EpochChain>) {
+        let index = self.index.read();
+        (index.size(), index.epochs.clone())
     }
 
     /// The end of the durable log, uncommitted blocks included.

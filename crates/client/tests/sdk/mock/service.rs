@@ -289,6 +289,10 @@ impl Ledger for MockService {
         )))
     }
 
+    async fn look_up_keys(&self, _: Request<LookUpKeysRequest>) -> Answer<LookUpKeysResponse> {
+        Err(Status::unimplemented("LookUpKeys"))
+    }
+
     async fn find_keys(&self, request: Request<FindKeysRequest>) -> Answer<FindKeysResponse> {
         let mut request = request.into_inner();
         request.is_length_exact |= matches!(self.get_behavior(), Behavior::OutdateKeys);

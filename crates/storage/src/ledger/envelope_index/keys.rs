@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use foldhash::{HashMap, HashMapExt};
-use nuvale_types::MemberId;
 use nuvale_types::envelope::{KEYED_STREAM_ID, KeyDigest};
+use nuvale_types::{MemberId, Position};
 use parking_lot::RwLock;
 
 use super::posting::Term;
@@ -29,6 +29,15 @@ impl KeyWindow {
     fn get_lower_bound(&self, first_day: u64) -> u64 {
         self.0.read().range(..=first_day).next_back().map_or(0, |(_, start)| *start)
     }
+}
+
+/// What a node knows about the last use of an idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyOutcome {
+    Absent,
+    Used(Position),
+    /// The index lacks a range that may have the last use.
+    Unknown,
 }
 
 /// An entry that has the term of a key.
@@ -124,6 +133,30 @@ impl LedgerReader<'_> {
         positions: Range<u64>,
         client_time_ms: Option<u64>,
     ) -> Result<Vec<Option<u64>>, StorageError> {
+        let uses = self.find_last_uses(member_id, digests, positions, client_time_ms)?;
+        Ok(uses.into_iter().map(|it| Some(it?.1)).collect())
+    }
+
+    /// For each of `digests`, the last use among `positions` by `member_id` within the retention period.
+    pub fn look_up_keys(
+        self,
+        member_id: MemberId,
+        digests: &[KeyDigest],
+        positions: Range<u64>,
+        client_time_ms: Option<u64>,
+    ) -> Result<Vec<KeyOutcome>, StorageError> {
+        let uses = self.find_last_uses(member_id, digests, positions, client_time_ms)?;
+        let get_outcome = |(position, _)| KeyOutcome::Used(Position(position));
+        Ok(uses.into_iter().map(|it| it.map_or(KeyOutcome::Absent, get_outcome)).collect())
+    }
+
+    fn find_last_uses(
+        self,
+        member_id: MemberId,
+        digests: &[KeyDigest],
+        positions: Range<u64>,
+        client_time_ms: Option<u64>,
+    ) -> Result<Vec<Option<(u64, u64)>>, StorageError> {
         check_positions(positions.clone(), self.ledger.index.read().size())?;
         let (index, first_day) =
             (&self.ledger.envelopes, self.ledger.get_first_key_day(client_time_ms));
@@ -149,7 +182,7 @@ impl LedgerReader<'_> {
                 };
             let Some((position, sequence)) = last_use else { return Ok(None) };
             let counts = window_start.is_some() || self.is_in_window(position, first_day)?;
-            Ok(counts.then_some(sequence))
+            Ok(counts.then_some((position, sequence)))
         };
         digests.iter().zip(found).map(find_sequence).collect()
     }

@@ -23,6 +23,7 @@ use std::time::Duration;
 use crossbeam_channel::bounded;
 use nuvale_execution::{Commit, CommittedState};
 
+pub use self::keys::KeyOutcome;
 pub(super) use self::keys::KeyWindow;
 use self::maintenance::{Maintenance, RETRY_INTERVAL};
 pub use self::search::EntrySelector;
