@@ -45,6 +45,11 @@ class Trace:
         subjects, times_ms = self.series[step, sender]
         return times_ms[bisect_left(subjects, subject)] - self.offset_ms
 
+    def get_reply_time(self, call_id: int, height: int) -> float:
+        """When the call's first reply that covers `height` was sent. Raises `IndexError` if none."""
+        replies = self.events["reply_sent"].get(call_id, [])
+        return replies[bisect_left(replies, height, key=lambda it: it[1])][0] - self.offset_ms
+
     def has_locks(self) -> bool:
         return bool(self.events["echo_received"] or self.events["lock_received"])
 
@@ -145,12 +150,9 @@ class RunTraces:
         vote_ms, voter_id = votes[bisect_right(votes, (commit_ms, 0)) - 1]
         voter = self.nodes[voter_id]
         requested_ms = voter.get_covering_time("vote_requested", height)
+        request_ms, call_id = origin.get_event("request_read", entry)
         return [
-            (
-                "Hop to the origin, and its next turn",
-                origin.get_event("request_read", entry)[0],
-                origin,
-            ),
+            ("Hop to the origin, and its next turn", request_ms, origin),
             ("The origin verifies and batches", sent_ms, origin),
             (
                 "Hop to the leader, which verifies",
@@ -171,6 +173,7 @@ class RunTraces:
             ("Hop of the vote", vote_ms, origin),
             ("The certificate, or the origin's own copy", commit_ms, origin),
             ("Index", origin.get_covering_time("indexed", height), origin),
+            ("The origin's reply", origin.get_reply_time(call_id, height), origin),
         ]
 
     def follow_entry(self, generator: Trace, entry: int) -> list[Step]:
@@ -184,7 +187,7 @@ class RunTraces:
             points += [
                 ("Wait before a hedge or a move", resent_ms, self.nodes[sends[0][1]]),
                 *self.list_commit_points(origin_id, entry),
-                ("The response, and its hop", read_ms, generator),
+                ("Hop to the client, and its next turn", read_ms, generator),
             ]
         except (LookupError, StopIteration):
             points.append(("Answered from another node's batch", end_ms, self.nodes[sends[0][1]]))
