@@ -13,7 +13,7 @@ use nuvale_storage::{
     DamagedBlock, LogOffset, StorageError, StoredBlock, get_dirty_marker_file, read_unlogged_blocks,
 };
 use nuvale_types::limits::PIPELINE_WINDOW;
-use nuvale_types::{Batch, Header, VerifiedVotes};
+use nuvale_types::{Batch, Header, SkipList, VerifiedVotes};
 
 use crate::audit::{ResumeStates, Slot};
 use crate::chunk::{Chunk, CommittedBlock, ReplayedPart};
@@ -235,7 +235,7 @@ impl LedgerCopy {
         for (parent, header) in last_headers {
             let Some(header) = header else { continue };
             let child = Header { height: header.height.next(), parent, ..header };
-            if let Err(error) = self.replay.execute_uncommitted(&child, &[]) {
+            if let Err(error) = self.replay.execute_uncommitted(&child, &[], SkipList::EMPTY) {
                 let (name, height) = (&self.name, header.height);
                 let description = format!("{name}: the uncertified blocks up to {height}: {error}");
                 return Err(Finding::new(
@@ -424,7 +424,10 @@ impl LedgerCopy {
             .zip(&stored.batches)
             .position(|(batch, bytes)| batch.encoded() != bytes)?;
         let changed = Batch::decode(stored.batches[changed_index].clone()).ok()?;
-        let execution = self.replay.execute_uncommitted(&block.header, batches).ok()?;
+        let execution = self
+            .replay
+            .execute_uncommitted(&block.header, batches, &block.skipped_submissions)
+            .ok()?;
         let mut appended =
             execution.appended.iter().filter(|appended| appended.batch_index == changed_index);
         appended.find_map(|appended| {
@@ -440,7 +443,12 @@ impl LedgerCopy {
         let execute_prefix = |stored: &StoredBlock| {
             let batches = extract_intact_prefix(stored, self.state().committee());
             let header = &stored.block.header;
-            let size = self.replay.execute_uncommitted(header, &batches).ok()?.checkpoint.size;
+            let size = self
+                .replay
+                .execute_uncommitted(header, &batches, SkipList::EMPTY)
+                .ok()?
+                .checkpoint
+                .size;
             // If all entries are intact, the defect is in what authenticates them.
             (size < header.checkpoint.size).then_some(size)
         };

@@ -47,6 +47,12 @@ impl NodeError {
             RefusalReason::Overloaded => "the member is over its share of the node's capacity",
             RefusalReason::Retry => "the node has discarded the submission",
             RefusalReason::TooManyStreams => "the member has max_streams_per_member streams",
+            RefusalReason::KeyConflict => {
+                "a key was used after its lookup, or the lookup has expired"
+            }
+            RefusalReason::WrongEpoch => {
+                "the submission's keys were not looked up in the node's epoch"
+            }
         };
         variant(if detail.is_empty() { cause.into() } else { format!("{cause}: {detail}") })
     }

@@ -4,9 +4,12 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use nuvale_types::merkle::Frontier;
-use nuvale_types::{Batch, ControlRecord, Position, StreamHead, StreamKey, Submission};
+use nuvale_types::{Batch, ControlRecord, Position, SkipList, StreamHead, StreamKey, Submission};
 
-use crate::{AppendedSubmission, CommittedState, Execution, Seal, check_batch_vote_rules};
+use crate::{
+    AppendedKeys, AppendedSubmission, CommittedState, Execution, FullBlock, KeyTable, Seal,
+    check_batch_vote_rules,
+};
 
 /// S2: how many bytes of skipped submissions a batch may have per appended byte. It bounds what a
 /// faulty node can make the others log, and admits a batch in which every submission was sent twice.
@@ -32,12 +35,28 @@ impl BatchEffect {
     }
 }
 
+/// What decides whether a keyed submission that continues its stream is skipped.
+#[derive(Clone, Copy, Debug)]
+pub enum SkipRule<'chain> {
+    /// I4: the block's own list. It needs no window.
+    Listed(&'chain SkipList),
+    /// I3, with the table of the committed state's window.
+    Checked(&'chain KeyTable),
+}
+
 /// The execution of a block whose batches are still being chosen.
 pub struct BlockBuilder<'chain> {
     state: &'chain CommittedState,
     ancestors: &'chain [&'chain Execution],
     execution: Execution,
     batch_count: usize,
+    skip_rule: SkipRule<'chain>,
+    /// I3: the window's start after the parent block, for [`SkipRule::Checked`].
+    window_start: u64,
+    /// Of the block's batches so far.
+    submission_count: usize,
+    /// The indexes in the last batch of the submissions that `skip_rule` has skipped.
+    last_skips: Vec<usize>,
 }
 
 impl CommittedState {
@@ -45,6 +64,7 @@ impl CommittedState {
     pub fn start_block<'chain>(
         &'chain self,
         ancestors: &'chain [&'chain Execution],
+        skip_rule: SkipRule<'chain>,
     ) -> BlockBuilder<'chain> {
         let parent = ancestors.first();
         let execution = Execution {
@@ -54,16 +74,58 @@ impl CommittedState {
             close_state: parent.map_or(self.close_state, |parent| parent.close_state),
             useless_batch_index: None,
             parent_hashes: Vec::new(),
+            skipped_submissions: SkipList::default(),
+            keys: AppendedKeys::default(),
             frontier: parent.map_or(&self.frontier, |parent| &parent.frontier).clone(),
             changed_heads: HashMap::default(),
             new_stream_counts: HashMap::default(),
         };
-        BlockBuilder { state: self, ancestors, execution, batch_count: 0 }
+        let mut window_start = 0;
+        if let SkipRule::Checked(table) = skip_rule {
+            let window = self.key_window().expect("only a state with a window has a key table");
+            table.assert_current(window);
+            let blocks = ancestors.iter().rev().map(|ancestor| &ancestor.keys);
+            window_start = window.compute_start(blocks, self.get_generation_length());
+        }
+        BlockBuilder {
+            state: self,
+            ancestors,
+            execution,
+            batch_count: 0,
+            skip_rule,
+            window_start,
+            submission_count: 0,
+            last_skips: Vec::new(),
+        }
     }
 
-    /// Executes `batches`: appends each submission that continues its stream and skips the rest.
-    pub fn execute(&self, ancestors: &[&Execution], batches: &[Arc<Batch>]) -> Execution {
-        let mut builder = self.start_block(ancestors);
+    /// Executes `batches`: appends each submission that continues its stream, unless it is keyed and `skip_list` has it.
+    pub fn execute(
+        &self,
+        ancestors: &[&Execution],
+        batches: &[Arc<Batch>],
+        skip_list: &SkipList,
+    ) -> Execution {
+        self.execute_with_rule(ancestors, batches, SkipRule::Listed(skip_list))
+    }
+
+    /// Like [`CommittedState::execute`], and I3 decides the skips. `table` is of this state.
+    pub fn execute_with_keys(
+        &self,
+        ancestors: &[&Execution],
+        batches: &[Arc<Batch>],
+        table: &KeyTable,
+    ) -> Execution {
+        self.execute_with_rule(ancestors, batches, SkipRule::Checked(table))
+    }
+
+    pub(crate) fn execute_with_rule(
+        &self,
+        ancestors: &[&Execution],
+        batches: &[Arc<Batch>],
+        skip_rule: SkipRule<'_>,
+    ) -> Execution {
+        let mut builder = self.start_block(ancestors, skip_rule);
         for batch in batches {
             builder.try_add_batch(batch, |_| true);
         }
@@ -71,12 +133,12 @@ impl CommittedState {
     }
 
     /// The effect that `batch` would have as the next one after the committed tip.
-    pub fn measure_batch(&self, batch: &Batch) -> BatchEffect {
-        self.start_block(&[]).try_add_batch(batch, |_| false)
+    pub fn measure_batch(&self, batch: &Batch, skip_rule: SkipRule<'_>) -> BatchEffect {
+        self.start_block(&[], skip_rule).try_add_batch(batch, |_| false)
     }
 }
 
-impl BlockBuilder<'_> {
+impl<'chain> BlockBuilder<'chain> {
     /// C2: nothing follows a configuration record in its epoch.
     pub fn is_sealed(&self) -> bool {
         self.execution.seal.is_some()
@@ -94,10 +156,16 @@ impl BlockBuilder<'_> {
         if !is_accepted(&effect) {
             while self.execution.appended.len() > first_index {
                 let appended = self.execution.appended.pop().expect("the length was checked");
-                self.restore_head(&batch.submissions()[appended.submission_index]);
+                let submission = &batch.submissions()[appended.submission_index];
+                self.restore_head(submission);
+                self.execution.keys.pop_submission(submission);
             }
             return effect;
         }
+        for index in &self.last_skips {
+            self.execution.skipped_submissions.insert(self.submission_count + index);
+        }
+        self.submission_count += batch.submissions().len();
         let Execution {
             appended,
             frontier,
@@ -127,7 +195,25 @@ impl BlockBuilder<'_> {
         effect
     }
 
+    /// Adds a whole block and follows its skip list, to execute several blocks as one. The result's
+    /// `skipped_submissions` then has no meaning.
+    pub fn add_block(&mut self, full_block: &'chain FullBlock) {
+        self.skip_rule = SkipRule::Listed(&full_block.block.skipped_submissions);
+        self.submission_count = 0;
+        for batch in &full_block.batches {
+            self.try_add_batch(batch, |_| true);
+        }
+        self.execution.keys.end_block(self.execution.frontier.size());
+    }
+
+    /// The indexes of the submissions that I3 skips in the batch of the last [`Self::try_add_batch`], in
+    /// ascending order. That batch need not have been accepted.
+    pub fn get_last_skips(&self) -> &[usize] {
+        &self.last_skips
+    }
+
     pub fn finish(mut self) -> Execution {
+        self.execution.keys.end_block(self.execution.frontier.size());
         if self.execution.frontier.size() != self.execution.checkpoint.size {
             self.execution.checkpoint = self.execution.frontier.compute_checkpoint();
         }
@@ -141,11 +227,13 @@ impl BlockBuilder<'_> {
         let mut effect =
             BatchEffect { has_control_record, breaks_vote_rule, ..BatchEffect::default() };
         let mut size = self.execution.frontier.size();
+        self.last_skips.clear();
         self.execution.appended.reserve(batch.submissions().len());
         for (submission_index, submission) in batch.submissions().iter().enumerate() {
             let head = self.get_head(submission.stream());
             if !self.is_sealed()
                 && submission.header().previous == head
+                && !self.try_skip_by_keys(submission, submission_index)
                 && self.try_advance_head(submission)
             {
                 let (batch_index, first_position) = (self.batch_count, Position(size));
@@ -154,6 +242,7 @@ impl BlockBuilder<'_> {
                     submission_index,
                     first_position,
                 });
+                self.execution.keys.push_submission(first_position, submission);
                 size += submission.entry_count();
                 effect.appended_bytes += submission.encoded().len();
             } else {
@@ -162,6 +251,44 @@ impl BlockBuilder<'_> {
             }
         }
         effect
+    }
+
+    /// Whether `skip_rule` skips `submission`, which continues its stream and has `index` in its batch.
+    fn try_skip_by_keys(&mut self, submission: &Submission, index: usize) -> bool {
+        let Some(read_version) = submission.read_version() else { return false };
+        let is_skipped = match self.skip_rule {
+            SkipRule::Listed(list) => list.contains(self.submission_count + index),
+            SkipRule::Checked(table) => self.is_outdated(submission, read_version.size, table),
+        };
+        self.last_skips.extend(is_skipped.then_some(index));
+        is_skipped
+    }
+
+    /// I3: whether `submission` has expired or conflicts.
+    ///
+    /// The committed window may have a generation that an uncommitted ancestor has dropped. A key of that
+    /// generation at or after `read_size` implies expiry, so the result does not depend on the committed tip.
+    fn is_outdated(&self, submission: &Submission, read_size: u64, table: &KeyTable) -> bool {
+        let (member_id, digests) = (submission.stream().member_id, submission.key_digests());
+        let is_unread = |last: Option<Position>| last.is_some_and(|it| it.0 >= read_size);
+        let is_before_window = read_size < self.window_start;
+        let is_outdated_by = |keys: &AppendedKeys| {
+            is_unread(keys.find_last_position(member_id))
+                && (is_before_window || digests.iter().any(|it| keys.has_key_since(it, read_size)))
+        };
+        if self.iter_uncommitted().any(|block| is_outdated_by(&block.keys)) {
+            return true;
+        }
+        let window = self.state.key_window().expect("only a state with a window has a key table");
+        is_unread(window.find_last_position(member_id))
+            && (is_before_window
+                || digests.iter().any(|digest| table.has_key_since(window, digest, read_size)))
+    }
+
+    /// Whether `submission` starts a stream that counts toward `max_streams_per_member`.
+    fn starts_counted_stream(&self, submission: &Submission) -> bool {
+        submission.header().previous == StreamHead::EMPTY
+            && !self.state.committee().is_keyed_stream(submission.stream().stream_id)
     }
 
     fn iter_uncommitted(&self) -> impl Iterator<Item = &Execution> {
@@ -176,7 +303,7 @@ impl BlockBuilder<'_> {
     /// Returns `false` if `submission` starts a stream beyond its member's limit.
     fn try_advance_head(&mut self, submission: &Submission) -> bool {
         let stream = submission.stream();
-        if submission.header().previous == StreamHead::EMPTY {
+        if self.starts_counted_stream(submission) {
             let new_count: usize = self
                 .iter_uncommitted()
                 .filter_map(|block| block.new_stream_counts.get(&stream.member_id))
@@ -194,12 +321,14 @@ impl BlockBuilder<'_> {
     /// Reverses [`Self::try_advance_head`].
     fn restore_head(&mut self, submission: &Submission) {
         let (stream, previous) = (submission.stream(), submission.header().previous);
-        if previous == StreamHead::EMPTY {
-            self.execution.changed_heads.remove(&stream);
+        if self.starts_counted_stream(submission) {
             self.execution
                 .new_stream_counts
                 .entry(stream.member_id)
                 .and_modify(|count| *count -= 1);
+        }
+        if previous == StreamHead::EMPTY {
+            self.execution.changed_heads.remove(&stream);
         } else {
             self.execution.changed_heads.insert(stream, previous);
         }

@@ -7,11 +7,11 @@ use foldhash::HashMap;
 use nuvale_types::encoding::{decode_prefix, encode, encode_into};
 use nuvale_types::merkle::Frontier;
 use nuvale_types::{
-    BlockRef, Certificate, Committee, Epoch, EpochChain, EpochProof, Height, MemberId, ProofOrigin,
-    StreamHead, StreamKey, VerifiedCertificate, VerifyError,
+    BlockRef, Certificate, Committee, Epoch, EpochChain, EpochProof, Height, KeyedStreams,
+    MemberId, ProofOrigin, StreamHead, StreamKey, VerifiedCertificate, VerifyError,
 };
 
-use crate::{CloseState, ExecutedBlock, Execution, StreamMap};
+use crate::{CloseState, ExecutedBlock, Execution, KeyWindow, StreamMap};
 
 /// Blocks that one certificate newly commits, lowest first. `blocks` is empty only for the first
 /// certificate of an epoch, if that commits the genesis block.
@@ -37,11 +37,20 @@ impl Commit {
     }
 }
 
-/// The head of every stream. Its size is bounded by `max_streams_per_member`, and a clone copies no idle stream.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// The head of every stream. Its size is bounded by `max_streams_per_member` and the keyed streams,
+/// and a clone copies no idle stream.
+#[derive(Clone, Debug, Default, Eq)]
 pub struct StreamTable {
     heads: StreamMap<StreamHead>,
     stream_counts: HashMap<MemberId, usize>,
+    /// I2: the streams that `stream_counts` omits. [`CommittedState`] sets it.
+    keyed_streams: Option<KeyedStreams>,
+}
+
+impl PartialEq for StreamTable {
+    fn eq(&self, other: &Self) -> bool {
+        self.heads == other.heads
+    }
 }
 
 impl StreamTable {
@@ -49,6 +58,7 @@ impl StreamTable {
         self.heads.get(stream).copied().unwrap_or(StreamHead::EMPTY)
     }
 
+    /// The streams that count toward `max_streams_per_member`.
     pub fn get_stream_count(&self, member_id: MemberId) -> usize {
         self.stream_counts.get(&member_id).copied().unwrap_or(0)
     }
@@ -65,8 +75,21 @@ impl StreamTable {
     }
 
     pub(crate) fn set_head(&mut self, stream: StreamKey, head: StreamHead) {
-        if self.heads.insert(stream, head) {
+        let is_keyed = self.keyed_streams.is_some_and(|it| it.contains(stream.stream_id));
+        if self.heads.insert(stream, head) && !is_keyed {
             *self.stream_counts.entry(stream.member_id).or_default() += 1;
+        }
+    }
+
+    /// Removes the keyed streams of `committee` from the counts, unless that has been done.
+    fn exclude_keyed_streams(&mut self, committee: &Committee) {
+        let (None, Some(keyed_streams)) = (self.keyed_streams, committee.find_keyed_streams())
+        else {
+            return;
+        };
+        self.keyed_streams = Some(keyed_streams);
+        for (stream, _) in self.heads.iter().filter(|it| keyed_streams.contains(it.0.stream_id)) {
+            self.stream_counts.entry(stream.member_id).and_modify(|count| *count -= 1);
         }
     }
 }
@@ -106,9 +129,11 @@ pub struct CommittedState {
     pub(crate) frontier: Frontier,
     pub(crate) streams: StreamTable,
     pub(crate) close_state: CloseState,
+    pub(crate) key_window: Option<KeyWindow>,
 }
 
 /// [`EpochChain::encode_proofs`] precedes it, and [`CloseState::encode_suffix`] follows it.
+/// From format version 3 on, the optional [`KeyWindow`] precedes that suffix.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct EncodedState {
     certificate: Option<Arc<Certificate>>,
@@ -120,16 +145,21 @@ impl CommittedState {
     /// The empty ledger whose epoch 0 has the committee `genesis`.
     pub fn new(genesis: Committee) -> Self {
         Self {
+            streams: StreamTable {
+                keyed_streams: genesis.find_keyed_streams(),
+                ..Default::default()
+            },
             tip: genesis.genesis_block(),
             epochs: EpochChain::from_committee(genesis),
             certificate: None,
             frontier: Frontier::default(),
-            streams: StreamTable::default(),
             close_state: CloseState::default(),
+            key_window: Some(KeyWindow::default()),
         }
     }
 
     /// The state after the block `tip` of `epoch`, without a certificate. `epochs` may continue beyond it.
+    /// It has a key window only if that must be empty.
     pub fn from_parts(
         epochs: &EpochChain,
         epoch: Epoch,
@@ -178,8 +208,31 @@ impl CommittedState {
 
     /// For a reader that stores the stream heads separately.
     #[must_use]
-    pub fn with_streams(self, streams: StreamTable) -> Self {
+    pub fn with_streams(self, mut streams: StreamTable) -> Self {
+        streams.exclude_keyed_streams(self.committee());
         Self { streams, ..self }
+    }
+
+    /// I3. It is empty before format version 3, and `None` if blocks of this epoch were unavailable, as after a loss.
+    pub fn key_window(&self) -> Option<&KeyWindow> {
+        self.key_window.as_ref()
+    }
+
+    /// For a reader that stores the window separately.
+    #[must_use]
+    pub fn with_key_window(self, key_window: Option<KeyWindow>) -> Self {
+        Self { key_window, ..self }
+    }
+
+    pub(crate) fn get_generation_length(&self) -> u32 {
+        self.committee().configuration().keyed_streams.generation_length
+    }
+
+    fn apply_keys(&mut self, execution: &Execution) {
+        let generation_length = self.get_generation_length();
+        if let Some(window) = &mut self.key_window {
+            window.apply_keys(&execution.keys, generation_length);
+        }
     }
 
     pub fn close_state(&self) -> CloseState {
@@ -196,6 +249,7 @@ impl CommittedState {
             );
             digest = block.full_block.id.digest;
             self.streams.apply_block(block);
+            self.apply_keys(&block.execution);
         }
         self.tip = commit.certificate.committed_block();
         assert_eq!(self.tip.digest, digest, "a commit must end at its certificate's block");
@@ -209,6 +263,8 @@ impl CommittedState {
                 .extend(Arc::new(proof))
                 .expect("a committed record was verified with its batch");
             self.tip = self.committee().genesis_block();
+            self.key_window = Some(KeyWindow::default());
+            self.streams.exclude_keyed_streams(self.epochs.current());
         }
     }
 
@@ -216,6 +272,7 @@ impl CommittedState {
     pub fn apply_uncertified(mut self, blocks: &[Arc<ExecutedBlock>]) -> Self {
         for block in blocks {
             self.streams.apply_block(block);
+            self.apply_keys(&block.execution);
         }
         if let Some(last) = blocks.last() {
             self.tip = last.full_block.block.header.compute_ref();
@@ -232,6 +289,7 @@ impl CommittedState {
         tip: BlockRef,
         certificate: Option<VerifiedCertificate>,
     ) {
+        self.apply_keys(&execution);
         for (stream, head) in execution.changed_heads {
             self.streams.set_head(stream, head);
         }
@@ -246,7 +304,8 @@ impl CommittedState {
         heads: HashMap<StreamKey, StreamHead>,
         streams: impl Iterator<Item = StreamKey>,
     ) -> Self {
-        let mut table = StreamTable::default();
+        let keyed_streams = self.streams.keyed_streams;
+        let mut table = StreamTable { keyed_streams, ..StreamTable::default() };
         heads.into_iter().for_each(|(stream, head)| _ = table.heads.insert(stream, head));
         for stream @ StreamKey { member_id, .. } in streams {
             if let Some(head) = self.streams.heads.get(stream) {
@@ -261,6 +320,7 @@ impl CommittedState {
             frontier: self.frontier.clone(),
             streams: table,
             close_state: self.close_state,
+            key_window: self.key_window.clone(),
         }
     }
 
@@ -269,6 +329,7 @@ impl CommittedState {
         let mut streams = std::mem::take(&mut self.streams);
         part.streams.iter_heads().for_each(|(stream, head)| _ = streams.heads.insert(stream, head));
         streams.stream_counts.extend(&part.streams.stream_counts);
+        streams.keyed_streams = part.streams.keyed_streams;
         *self = Self { streams, ..part };
     }
 
@@ -285,6 +346,9 @@ impl CommittedState {
         let certificate = self.certificate.as_ref().map(|it| it.as_shared().clone());
         let (frontier, heads) = (self.frontier.clone(), self.streams.clone());
         encode_into(&mut bytes, &EncodedState { certificate, frontier, heads });
+        if self.committee().format_version().has_key_conflicts() {
+            encode_into(&mut bytes, &self.key_window);
+        }
         bytes.extend(self.close_state.encode_suffix());
         bytes
     }
@@ -309,12 +373,17 @@ impl CommittedState {
     ) -> Result<Self, VerifyError> {
         epochs.decode_proofs(&mut bytes, origin)?;
         let encoded = decode_prefix(&mut bytes)?;
+        let key_window = match epochs.current().format_version().has_key_conflicts() {
+            true => decode_prefix(&mut bytes)?,
+            false => Some(KeyWindow::default()),
+        };
         Self::from_encoded(epochs, encoded, CloseState::decode_suffix(bytes)?, tip)
+            .map(|state| state.with_key_window(key_window))
     }
 
     fn from_encoded(
         epochs: EpochChain,
-        EncodedState { certificate, frontier, heads }: EncodedState,
+        EncodedState { certificate, frontier, mut heads }: EncodedState,
         close_state: CloseState,
         tip: Option<BlockRef>,
     ) -> Result<Self, VerifyError> {
@@ -326,6 +395,10 @@ impl CommittedState {
         if frontier.compute_checkpoint() != tip.checkpoint {
             return Err(VerifyError::InvalidProof("the frontier does not match the certificate"));
         }
-        Ok(Self { epochs, certificate, tip, frontier, streams: heads, close_state })
+        heads.exclude_keyed_streams(committee);
+        let has_no_keys =
+            !committee.format_version().has_key_conflicts() || tip == committee.genesis_block();
+        let key_window = has_no_keys.then(KeyWindow::default);
+        Ok(Self { epochs, certificate, tip, frontier, streams: heads, close_state, key_window })
     }
 }

@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use nuvale_types::merkle::Frontier;
 use nuvale_types::{
     Batch, Block, BlockId, Checkpoint, ConfigurationRecord, Digest, EpochProof, MemberId, Position,
-    StreamHead, StreamKey, Submission,
+    SkipList, StreamHead, StreamKey, Submission,
 };
 
 /// A block with its batches, in the order of its batch list.
@@ -30,7 +30,9 @@ impl FullBlock {
     /// Either can be several times as long.
     pub fn get_decoding_bytes(&self) -> usize {
         let submissions = self.batches.iter().flat_map(|batch| batch.submissions());
-        let hash_bytes: usize = submissions.map(|it| size_of_val(it.leaf_hashes())).sum();
+        let hash_bytes: usize = submissions
+            .map(|it| size_of_val(it.leaf_hashes()) + size_of_val(it.key_digests()))
+            .sum();
         let buffer_bytes: usize = self.batches.iter().map(|batch| batch.get_buffer_bytes()).sum();
         hash_bytes + buffer_bytes - self.get_encoded_batch_bytes()
     }
@@ -91,6 +93,9 @@ pub struct Execution {
     pub useless_batch_index: Option<usize>,
     /// The Merkle nodes that the appended entries complete, in that order.
     pub parent_hashes: Vec<nuvale_types::Digest>,
+    /// I4: the keyed submissions that continue their streams and are skipped.
+    pub skipped_submissions: SkipList,
+    pub keys: crate::AppendedKeys,
     pub(crate) frontier: Frontier,
     pub(crate) changed_heads: HashMap<StreamKey, StreamHead>,
     /// The number of streams that each member starts in this block.

@@ -10,14 +10,14 @@ use nuvale_types::fixtures::{
     sign_statement, sign_submission,
 };
 use nuvale_types::{
-    Batch, BatchHeader, Block, BlockRef, Checkpoint, Committee, ControlRecord, EpochChain, Header,
-    Justification, MemberId, NodeId, RecoveryPlan, Statement, StreamHead, StreamId, StreamKey,
-    Submission, View,
+    Batch, BatchHeader, Block, BlockRef, Committee, ControlRecord, EpochChain, Header,
+    Justification, MemberId, NodeId, RecoveryPlan, SkipList, Statement, StreamHead, StreamId,
+    StreamKey, Submission, View,
 };
 
 pub use self::branch::Branch;
 pub use self::tampering::Tampering;
-use crate::{Commit, CommittedState, ExecutedBlock, Execution, FullBlock};
+use crate::{Commit, CommittedState, ExecutedBlock, Execution, FullBlock, KeyTable};
 
 const FALSE_STREAM: StreamKey = StreamKey { member_id: MemberId(u32::MAX), stream_id: StreamId(0) };
 
@@ -71,17 +71,18 @@ impl ChainBuilder {
 
     /// Commits a block of `batches` with a one-round certificate. Its `prepared` is its parent.
     pub fn commit_batches(&mut self, batches: Vec<Arc<Batch>>) -> Commit {
-        let execution = self.state.execute(&[], &batches);
+        let execution = execute_with_window(&self.state, &[], &batches);
         self.commit_execution(batches, execution)
     }
 
     /// Like [`ChainBuilder::commit_batches`], and claims that `execution` is the batches' effect.
     pub fn commit_execution(&mut self, batches: Vec<Arc<Batch>>, execution: Execution) -> Commit {
         let (committee, parent) = (self.state.committee().clone(), self.state.tip());
-        let header = build_header(&committee, parent, &batches, execution.checkpoint);
+        let header = build_header(&committee, parent, &batches, &execution);
         let header = Header { timestamp_ms: self.timestamp_ms, ..header };
         let parent = self.state.certificate().map(|certificate| &certificate.header);
-        let full_block = sign_block(&committee, header, parent, batches);
+        let full_block =
+            sign_block(&committee, header, parent, batches, &execution.skipped_submissions);
         let certificate = build_certificate(&committee, header, committee.quorums().fast_quorum);
         let commit = Commit {
             blocks: vec![Arc::new(ExecutedBlock { full_block, execution })],
@@ -98,12 +99,26 @@ impl ChainBuilder {
     }
 }
 
+/// Applies I3 like an honest leader. Without a window it skips no keyed submission.
+fn execute_with_window(
+    state: &CommittedState,
+    ancestors: &[&Execution],
+    batches: &[Arc<Batch>],
+) -> Execution {
+    let has_keys =
+        batches.iter().flat_map(|it| it.submissions()).any(|it| it.read_version().is_some());
+    match has_keys.then(|| KeyTable::from_state(state)).flatten() {
+        Some(table) => state.execute_with_keys(ancestors, batches, &table),
+        None => state.execute(ancestors, batches, SkipList::EMPTY),
+    }
+}
+
 /// A header of view 1 whose `prepared` is its parent.
 fn build_header(
     committee: &Committee,
     parent: BlockRef,
     batches: &[Arc<Batch>],
-    checkpoint: Checkpoint,
+    execution: &Execution,
 ) -> Header {
     let batch_digests: Vec<_> = batches.iter().map(|batch| batch.digest()).collect();
     Header {
@@ -113,8 +128,11 @@ fn build_header(
         view: View(1),
         height: parent.height.next(),
         parent: parent.digest,
-        batch_list_digest: Header::hash_batch_list(&batch_digests),
-        checkpoint,
+        batch_list_digest: Header::hash_block_content(
+            &batch_digests,
+            &execution.skipped_submissions,
+        ),
+        checkpoint: execution.checkpoint,
         prepared: parent,
         timestamp_ms: 0,
     }
@@ -126,6 +144,7 @@ fn sign_block(
     header: Header,
     parent: Option<&Header>,
     batches: Vec<Arc<Batch>>,
+    skip_list: &SkipList,
 ) -> Arc<FullBlock> {
     let justify = |kind: fn(_) -> Justification| {
         let statement = kind(Vec::new()).get_statement(&header);
@@ -141,8 +160,13 @@ fn sign_block(
     let proposal =
         sign_statement(committee, committee.get_leader(id.view), Statement::Proposal(id));
     let batch_digests = batches.iter().map(|batch| batch.digest()).collect();
-    let block =
-        Block { header, batch_digests, proposal_signature: proposal.signature, justification };
+    let block = Block {
+        header,
+        batch_digests,
+        proposal_signature: proposal.signature,
+        justification,
+        skipped_submissions: skip_list.clone(),
+    };
     Arc::new(FullBlock { id, block: block.into(), batches })
 }
 
@@ -152,7 +176,7 @@ impl ChainBuilder {
         let committee = self.state.committee();
         let record = sign_configuration_record(committee, committee.configuration().clone());
         let batch = self.build_batch(Vec::new(), vec![ControlRecord::Configuration(record.into())]);
-        let Execution { seal, checkpoint, .. } = self.state.execute(&[], &[batch]);
+        let Execution { seal, checkpoint, .. } = self.state.execute(&[], &[batch], SkipList::EMPTY);
         let seal = seal.expect("the batch has a configuration record");
         let (record, proof) = (seal.record.clone(), seal.inclusion_proof.clone());
         let mut plan = RecoveryPlan::new(committee, self.state.tip(), record, proof, checkpoint);

@@ -13,19 +13,21 @@ mod execute;
 pub mod fixtures;
 mod history_report;
 mod join_snapshot;
+mod key_window;
 mod loss;
 mod replay;
 mod stream_map;
 mod validate;
 
 pub use attachment::Attachment;
-pub use block_builder::{BatchEffect, BlockBuilder};
+pub use block_builder::{BatchEffect, BlockBuilder, SkipRule};
 pub use close_state::CloseState;
 pub use committed::{Commit, CommittedState, StreamTable};
 pub use dropped_state::{BranchTip, have_conflicting_epochs};
 pub use execute::{AppendedSubmission, ExecutedBlock, Execution, FullBlock, Seal};
 pub use history_report::{Boundary, BoundaryProof, HistoryReport};
 pub use join_snapshot::{JoinSnapshot, SnapshotId};
+pub use key_window::{AppendedKeys, KeyGeneration, KeyRecord, KeyTable, KeyWindow};
 pub use loss::{
     BlockKey, LossDeclaration, LostRange, LostRanges, MAX_LOSS_BYTES, SignedLoss, get_next_key,
     merge_ranges,

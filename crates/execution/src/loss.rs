@@ -200,6 +200,7 @@ impl CommittedState {
         let mut blocks: Vec<Arc<ExecutedBlock>> = Vec::new();
         for full_block in chain {
             let ancestry = Ancestry {
+                key_table: None,
                 state: self,
                 uncommitted: blocks.iter().rev().map(|block| &**block).collect(),
                 find_committed: &|_, _| None,

@@ -16,7 +16,7 @@ use nuvale_types::{
     Justification, VerifiedBatch, VerifyError,
 };
 
-use crate::{CommittedState, ExecutedBlock, Execution, FullBlock};
+use crate::{CommittedState, ExecutedBlock, Execution, FullBlock, KeyTable, SkipRule};
 
 /// The chain that a block extends.
 pub struct Ancestry<'chain> {
@@ -28,6 +28,9 @@ pub struct Ancestry<'chain> {
     /// Whether a verified commit certificate covers the block. Its voters have then compared it with
     /// its ancestors, so it stays valid if `find_committed` lacks one, as after a snapshot.
     pub is_certified: bool,
+    /// I4: the table of `state`, with which the block's skip list is compared with I3. Without one, execution
+    /// follows the list, which is safe only for a block that an honest node has checked.
+    pub key_table: Option<&'chain KeyTable>,
 }
 
 impl<'chain> Ancestry<'chain> {
@@ -79,8 +82,14 @@ pub fn validate_executed_block(
         return Err(VerifyError::InvalidBlock("prepared does not follow from the parent"));
     }
     let executions: Vec<_> = ancestry.uncommitted.iter().map(|block| &block.execution).collect();
-    let execution =
-        execution.unwrap_or_else(|| ancestry.state.execute(&executions, &full_block.batches));
+    let skip_list = &full_block.block.skipped_submissions;
+    let skip_rule = ancestry.key_table.map_or(SkipRule::Listed(skip_list), SkipRule::Checked);
+    let execution = execution.unwrap_or_else(|| {
+        ancestry.state.execute_with_rule(&executions, &full_block.batches, skip_rule)
+    });
+    if execution.skipped_submissions != *skip_list {
+        return Err(VerifyError::WrongSkipList);
+    }
     if execution.checkpoint != header.checkpoint {
         return Err(VerifyError::InvalidBlock("execution does not give the header's checkpoint"));
     }
@@ -188,7 +197,7 @@ impl FullBlock {
         let Block { header, batch_digests, .. } = &*self.block;
         let is_match =
             self.batches.iter().map(|batch| batch.digest()).eq(batch_digests.iter().copied())
-                && header.batch_list_digest == Header::hash_batch_list(batch_digests);
+                && header.batch_list_digest == self.block.compute_batch_list_digest();
         let error = VerifyError::InvalidBlock("the batches do not match the header");
         is_match.then_some(()).ok_or(error)
     }

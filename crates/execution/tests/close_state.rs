@@ -69,7 +69,11 @@ fn only_more_than_f_distinct_voters_close_a_time() {
             edit(&mut records);
             let edited = chain.build_batch(Vec::new(), records);
             assert!(
-                !chain.state.execute(&[], std::slice::from_ref(&edited)).close_state.has_close()
+                !chain
+                    .state
+                    .execute(&[], std::slice::from_ref(&edited), SkipList::EMPTY)
+                    .close_state
+                    .has_close()
             );
             assert_eq!(VerifiedBatch::verify(edited, committee).is_ok(), node_count < 31);
         }

@@ -31,7 +31,7 @@ fn sign_stream(chain: &ChainBuilder, member: u32, stream: u32, payload: &str) ->
 
 fn list_appended_indexes(chain: &ChainBuilder, submissions: &[&Submission]) -> Vec<usize> {
     let batch = chain.build_batch(submissions.iter().copied().cloned().collect(), Vec::new());
-    let execution = chain.state.execute(&[], &[batch]);
+    let execution = chain.state.execute(&[], &[batch], SkipList::EMPTY);
     execution.appended.iter().map(|appended| appended.submission_index).collect()
 }
 
@@ -66,7 +66,7 @@ fn a_configuration_record_is_the_last_leaf_of_its_epoch() {
     let late_batch = chain.build_batch(vec![second.clone()], control_records[1..].to_vec());
     let batches = vec![chain.build_batch(vec![first], control_records), late_batch];
 
-    let sealed = chain.state.execute(&[], &batches);
+    let sealed = chain.state.execute(&[], &batches, SkipList::EMPTY);
     let seal = sealed.seal.as_ref().unwrap();
     assert_eq!(
         (&seal.record, seal.position, sealed.checkpoint.size),
@@ -74,7 +74,7 @@ fn a_configuration_record_is_the_last_leaf_of_its_epoch() {
     );
     verify_inclusion(records[0].compute_leaf_hash(), 2, &seal.inclusion_proof, sealed.checkpoint)
         .unwrap();
-    let child = chain.state.execute(&[&sealed], &batches[1..]);
+    let child = chain.state.execute(&[&sealed], &batches[1..], SkipList::EMPTY);
     assert_eq!((child.checkpoint, child.seal.is_some()), (sealed.checkpoint, true));
 
     assert!(chain.commit_batches(batches).ends_epoch());
@@ -125,7 +125,7 @@ proptest! {
                 submissions.iter().filter_map(|submission| reference.try_append(submission)).collect();
             let batches: Vec<_> =
                 submissions.chunks(5).map(|chunk| chain.build_batch(chunk.to_vec(), Vec::new())).collect();
-            let execution = chain.state.execute(&uncommitted.iter().rev().collect::<Vec<_>>(), &batches);
+            let execution = chain.state.execute(&uncommitted.iter().rev().collect::<Vec<_>>(), &batches, SkipList::EMPTY);
             let positions: Vec<_> = execution.appended.iter().map(|appended| appended.first_position).collect();
             prop_assert_eq!(positions, expected);
             prop_assert_eq!(execution.checkpoint, reference.frontier.compute_checkpoint());
@@ -149,9 +149,10 @@ fn a_refused_batch_leaves_no_trace_in_the_block() {
     let refused = chain.build_batch(vec![second.clone(), third, opener], Vec::new());
     let kept = chain.build_batch(vec![second, other_opener], Vec::new());
 
-    let mut builder = chain.state.start_block(&[]);
+    let mut builder =
+        chain.state.start_block(&[], nuvale_execution::SkipRule::Listed(SkipList::EMPTY));
     assert_eq!(builder.try_add_batch(&refused, |_| false).skipped_bytes, 0);
     assert_eq!(builder.try_add_batch(&kept, |_| true).skipped_bytes, 0);
-    let (built, expected) = (builder.finish(), chain.state.execute(&[], &[kept]));
+    let (built, expected) = (builder.finish(), chain.state.execute(&[], &[kept], SkipList::EMPTY));
     assert_eq!((built.checkpoint, built.appended), (expected.checkpoint, expected.appended));
 }

@@ -240,7 +240,8 @@ fn a_part_refuses_a_block_that_appends_a_submission_with_another_previous_hash()
             let submission = sign_submission(chain.state.committee(), STREAM, head, &["b"]);
             vec![chain.build_batch(vec![submission], Vec::new())]
         });
-    let mut commits = vec![chain.commit_execution(invalid, chain.state.execute(&[], &valid))];
+    let mut commits =
+        vec![chain.commit_execution(invalid, chain.state.execute(&[], &valid, SkipList::EMPTY))];
     let other_stream = StreamKey { stream_id: StreamId(1), ..STREAM };
     commits.extend((0..2).map(|_| chain.commit_entries(other_stream, &["c"])));
     let records: Vec<_> = commits.iter().map(log_block).collect();

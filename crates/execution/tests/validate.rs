@@ -12,6 +12,7 @@ use nuvale_types::*;
 fn build_ancestry(branch: &Branch) -> Ancestry<'_> {
     let uncommitted = branch.blocks.iter().rev().skip(1).map(|block| &**block).collect();
     Ancestry {
+        key_table: None,
         state: &branch.state,
         uncommitted,
         find_committed: &|_, _| None,
@@ -67,6 +68,7 @@ fn only_a_certified_block_may_have_an_unknown_parent() {
     let block = full.blocks[1].full_block.clone();
     let validate = |is_certified| {
         let ancestry = Ancestry {
+            key_table: None,
             state: &state,
             uncommitted: Vec::new(),
             find_committed: &|_, _| None,

@@ -11,6 +11,8 @@ pub enum RefusalReason {
     Overloaded,
     Retry,
     TooManyStreams,
+    KeyConflict,
+    WrongEpoch,
 }
 
 impl RefusalReason {
@@ -23,6 +25,8 @@ impl RefusalReason {
             Self::Overloaded => "OVERLOADED",
             Self::Retry => "RETRY",
             Self::TooManyStreams => "TOO_MANY_STREAMS",
+            Self::KeyConflict => "KEY_CONFLICT",
+            Self::WrongEpoch => "WRONG_EPOCH",
         }
     }
 

@@ -190,7 +190,7 @@ mod tests {
         let record = sign_configuration_record(&committee, committee.configuration().clone());
         let batch =
             builder.build_batch(Vec::new(), vec![ControlRecord::Configuration(record.into())]);
-        let execution = builder.state.execute(&[], &[batch]);
+        let execution = builder.state.execute(&[], &[batch], nuvale_types::SkipList::EMPTY);
         let seal = execution.seal.unwrap();
         let (record, inclusion_proof) = (seal.record.clone(), seal.inclusion_proof.clone());
         let mut plan = RecoveryPlan::new(

@@ -22,7 +22,7 @@ use nuvale_execution::{
 use nuvale_types::{
     Batch, BlockRef, Certificate, Committee, Configuration, ConfigurationChange,
     ConfigurationRecord, Epoch, EpochChain, EpochProof, Height, Lock, NodeId, RecoveryPlan,
-    VerifiedCertificate, View,
+    SkipList, VerifiedCertificate, View,
 };
 
 pub use self::error::RebuildError;
@@ -183,7 +183,11 @@ impl RebuiltChain {
         }
         let full_block = Arc::new(FullBlock::from_recovery_proof(proof));
         let ancestors: Vec<_> = self.uncertified.iter().map(|block| &block.execution).collect();
-        let execution = self.state.execute(&ancestors, &full_block.batches);
+        let execution = self.state.execute(
+            &ancestors,
+            &full_block.batches,
+            &full_block.block.skipped_submissions,
+        );
         let recovery_block = Arc::new(ExecutedBlock { full_block, execution });
         let blocks = self.uncertified.drain(..).rev().chain([recovery_block]).collect();
         let certificate = Certificate::clone(&proof.certificate).verify(self.state.committee());
@@ -199,7 +203,7 @@ impl RebuiltChain {
         let record = Arc::new(ConfigurationRecord { change, signatures: Vec::new() });
         let batch = Arc::new(Batch::from_recovery_record(committee.epoch(), record));
         let ancestors: Vec<_> = self.uncertified.iter().map(|block| &block.execution).collect();
-        let execution = self.state.execute(&ancestors, &[batch]);
+        let execution = self.state.execute(&ancestors, &[batch], SkipList::EMPTY);
         let seal = execution.seal.expect("the batch has a configuration record");
         let (record, inclusion_proof) = (seal.record.clone(), seal.inclusion_proof.clone());
         RecoveryPlan::new(committee, self.get_tip(), record, inclusion_proof, execution.checkpoint)

@@ -10,8 +10,8 @@ use nuvale_files::{
 };
 use nuvale_types::limits::{MAX_CLIENTS, MAX_NODES, MIN_NODES};
 use nuvale_types::{
-    AuditorId, ClientIdentity, CommitRule, Configuration, FormatVersion, Limits, Member, MemberId,
-    NodeId, NodeIdentity, OperatorId, PublicKey, Quorums, SigningKey,
+    AuditorId, ClientIdentity, CommitRule, Configuration, FormatVersion, KeyedStreams, Limits,
+    Member, MemberId, NodeId, NodeIdentity, OperatorId, PublicKey, Quorums, SigningKey,
 };
 use rayon::prelude::*;
 
@@ -92,6 +92,7 @@ impl ClusterSpecification {
             commit_rule: self.commit_rule,
             max_faulty: self.max_faulty.unwrap_or(highest_max_faulty),
             limits: Limits::default(),
+            keyed_streams: KeyedStreams::DEFAULT,
             nodes: nodes.collect(),
             standby_nodes: Vec::new(),
             operators: (0..self.node_count.into())

@@ -227,7 +227,8 @@ impl Forgery<'_> {
             }
             8 => {
                 block.batch_digests.push(*earlier.batch_digests.first().unwrap_or(&Digest::ZERO));
-                header.batch_list_digest = Header::hash_batch_list(&block.batch_digests);
+                header.batch_list_digest =
+                    Header::hash_block_content(&block.batch_digests, &block.skipped_submissions);
             }
             // The block stays valid, so this is an equivocation.
             _ => {

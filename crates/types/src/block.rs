@@ -1,5 +1,7 @@
 //! Headers and blocks.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -7,7 +9,7 @@ use crate::limits::{MAX_BLOCK_BATCHES, PIPELINE_WINDOW};
 use crate::merkle::Frontier;
 use crate::{
     Committee, Digest, Domain, Epoch, FormatVersion, Height, Justification, LedgerId, Signature,
-    SignedStatement, Statement, VerifyError, View,
+    SignedStatement, SkipList, Statement, VerifyError, View,
 };
 
 /// The ledger's prefix of `size` leaves, identified by its Merkle root.
@@ -124,6 +126,14 @@ impl Header {
         Domain::BatchList.hash(&batch_digests)
     }
 
+    /// The `batch_list_digest` of a block. An empty `skipped_submissions` does not change it.
+    pub fn hash_block_content(batch_digests: &[Digest], skipped_submissions: &SkipList) -> Digest {
+        match skipped_submissions.is_empty() {
+            true => Self::hash_batch_list(batch_digests),
+            false => Domain::BatchList.hash(&(batch_digests, skipped_submissions)),
+        }
+    }
+
     /// Checks the format version, the ledger ID and the epoch.
     pub(crate) fn validate_scope(&self, committee: &Committee) -> Result<(), VerifyError> {
         if !self.format_version.is_supported() {
@@ -164,7 +174,7 @@ impl Header {
 }
 
 /// A header as its leader proposed it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Block {
     pub header: Header,
     pub batch_digests: Vec<Digest>,
@@ -172,9 +182,41 @@ pub struct Block {
     /// Certifies `header.prepared`. Present exactly if the view or `prepared` differs from the
     /// parent's, so every valid encoding of one block has the same length.
     pub justification: Option<Justification>,
+    /// I4. It is empty before format version 3, and then has no encoding.
+    pub skipped_submissions: SkipList,
+}
+
+impl BorshSerialize for Block {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { header, batch_digests, proposal_signature, justification, skipped_submissions } =
+            self;
+        let fields = (header, batch_digests, proposal_signature, justification);
+        BorshSerialize::serialize(&fields, writer)?;
+        match header.format_version.has_key_conflicts() {
+            true => BorshSerialize::serialize(skipped_submissions, writer),
+            false => Ok(()),
+        }
+    }
+}
+
+impl BorshDeserialize for Block {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let header = Header::deserialize_reader(reader)?;
+        let (batch_digests, proposal_signature, justification) = <_>::deserialize_reader(reader)?;
+        let skipped_submissions = match header.format_version.has_key_conflicts() {
+            true => SkipList::deserialize_reader(reader)?,
+            false => SkipList::default(),
+        };
+        Ok(Self { header, batch_digests, proposal_signature, justification, skipped_submissions })
+    }
 }
 
 impl Block {
+    /// The `batch_list_digest` that the header must have.
+    pub fn compute_batch_list_digest(&self) -> Digest {
+        Header::hash_block_content(&self.batch_digests, &self.skipped_submissions)
+    }
+
     /// The leader's statement on this block, whose ID is `id`.
     pub fn get_proposal(&self, id: BlockId, committee: &Committee) -> SignedStatement {
         SignedStatement::from_proposal(committee, id, self.proposal_signature)
@@ -184,7 +226,7 @@ impl Block {
     pub fn verify_proposal(&self, committee: &Committee) -> Result<BlockId, VerifyError> {
         self.header.validate(committee)?;
         VerifyError::check_limit("the batch count", self.batch_digests.len(), MAX_BLOCK_BATCHES)?;
-        if self.header.batch_list_digest != Header::hash_batch_list(&self.batch_digests) {
+        if self.header.batch_list_digest != self.compute_batch_list_digest() {
             return Err(VerifyError::InvalidBlock("the batch list does not match the header"));
         }
         let id = self.header.compute_id();

@@ -145,8 +145,10 @@ fn build_error(message: &str) -> VerifyError {
 fn skip_submission(remaining: &mut &[u8]) -> Result<usize, VerifyError> {
     let fixed = remaining.split_off(..Submission::FIXED_BYTES);
     let mut fixed = fixed.ok_or_else(|| build_error("a submission is truncated"))?;
-    let (_, entry_count): (crate::SubmissionHeader, u32) = decode_prefix(&mut fixed)?;
+    let (_, count_and_flag): (crate::SubmissionHeader, u32) = decode_prefix(&mut fixed)?;
+    let (entry_count, has_read_version) = Submission::split_count(count_and_flag);
     (0..entry_count).try_for_each(|_| Submission::split_payload(remaining).map(drop))?;
+    has_read_version.then(|| decode_prefix::<crate::ReadVersion>(remaining)).transpose()?;
     Ok(entry_count as usize)
 }
 

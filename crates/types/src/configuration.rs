@@ -12,8 +12,8 @@ pub use self::addresses::validate_new_address;
 pub(crate) use self::encoding::Signed;
 use crate::limits::{MAX_ADDRESS_BYTES, MAX_CLIENTS, MAX_ENTRY_BYTES, MAX_NODES, MIN_NODES};
 use crate::{
-    AuditorId, Digest, Domain, Epoch, FormatVersion, MemberId, MemberList, NodeId, OperatorId,
-    PublicKey, Quorums,
+    AuditorId, Digest, Domain, Epoch, FormatVersion, KeyedStreams, MemberId, MemberList, NodeId,
+    OperatorId, PublicKey, Quorums,
 };
 
 /// The longest encoded member list. A configuration record with it fits into a batch.
@@ -34,6 +34,9 @@ pub struct Configuration {
     /// The number of broken enclaves that the ledger tolerates.
     pub max_faulty: u16,
     pub limits: Limits,
+    /// It has its default before format version 3, and is fixed from then on.
+    #[serde(default, skip_serializing_if = "KeyedStreams::is_default")]
+    pub keyed_streams: KeyedStreams,
     pub nodes: Vec<NodeIdentity>,
     /// Nodes that copy the ledger and do not vote.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -108,7 +111,7 @@ pub enum ClientRole {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConfigurationError {
-    #[error("format_version is {0}, and this program supports 1 to {latest}: upgrade it", latest = FormatVersion::LATEST)]
+    #[error("format_version is {0}, and this program supports 1 to {latest}: upgrade it", latest = FormatVersion::MAX_SUPPORTED)]
     UnsupportedVersion(FormatVersion),
     #[error("{setting} is {actual}, expected {min} to {max}")]
     OutOfRange { setting: &'static str, actual: usize, min: usize, max: usize },
@@ -136,6 +139,8 @@ pub enum ConfigurationError {
     UnusableAddress { address: String, problem: &'static str },
     #[error("commit_rule = \"enclave-only\" needs test_ledger = true")]
     UnsafeCommitRule,
+    #[error("keyed_streams needs format_version = 3")]
+    InactiveKeyedStreams,
     #[error(
         "{party} was removed after epoch {epoch}, and the ledger's history still names it by that \
          ID; give the new party an unused ID"
@@ -195,6 +200,9 @@ impl Configuration {
         if self.commit_rule == CommitRule::EnclaveOnly && !self.test_ledger {
             return Err(ConfigurationError::UnsafeCommitRule);
         }
+        if !self.format_version.has_key_conflicts() && !self.keyed_streams.is_default() {
+            return Err(ConfigurationError::InactiveKeyedStreams);
+        }
         self.validate_counts()?;
         self.validate_ids()?;
         self.validate_members()?;
@@ -220,6 +228,10 @@ impl Configuration {
         let (node_count, max_faulty) = (self.nodes.len(), usize::from(self.max_faulty));
         let client_count = self.operators.len() + self.auditors.len() + self.members.len();
         let member_list_bytes = borsh::object_length(&self.members).unwrap_or(usize::MAX);
+        let KeyedStreams { first_stream_id, generation_length } = self.keyed_streams;
+        let highest_stream_id = KeyedStreams::DEFAULT.first_stream_id.0 as usize;
+        let default_length = KeyedStreams::DEFAULT.generation_length as usize;
+        let min_length = if self.test_ledger { 1 } else { default_length };
         let ranges = [
             ("the number of nodes", node_count, MIN_NODES, MAX_NODES),
             (
@@ -234,6 +246,8 @@ impl Configuration {
             ("the encoded length of members", member_list_bytes, 0, MAX_MEMBER_LIST_BYTES),
             ("max_entry_bytes", self.limits.max_entry_bytes as usize, 1, MAX_ENTRY_BYTES),
             ("max_streams_per_member", self.limits.max_streams_per_member as usize, 1, 1 << 16),
+            ("first_stream_id", first_stream_id.0 as usize, 0, highest_stream_id),
+            ("generation_length", generation_length as usize, min_length, default_length),
         ];
         for (setting, actual, min, max) in ranges {
             if !(min..=max).contains(&actual) {

@@ -15,7 +15,7 @@ use crate::{
 pub const MAX_RECIPIENTS: usize = 4;
 /// The longest idempotency key or reference, in bytes of UTF-8.
 pub const MAX_LABEL_BYTES: usize = u8::MAX as usize;
-/// The stream of each member on which idempotency keys count.
+/// The stream of each member on which idempotency keys count in format version 2.
 pub const KEYED_STREAM_ID: StreamId = StreamId(u32::MAX);
 /// The start of every ledger's marker. No UTF-8 text starts with it.
 pub const ENVELOPE_PREFIX: &[u8; 4] = b"\xffNVE";
@@ -33,7 +33,7 @@ define_byte_string! {
 }
 
 impl EnvelopeMarker {
-    fn from_ledger_id(ledger_id: LedgerId) -> Self {
+    pub(crate) fn from_ledger_id(ledger_id: LedgerId) -> Self {
         let mut marker = Self::ZERO;
         let (prefix, suffix) = marker.0.split_at_mut(ENVELOPE_PREFIX.len());
         prefix.copy_from_slice(ENVELOPE_PREFIX);
@@ -87,7 +87,11 @@ impl Envelope {
     }
 
     /// Returns the envelope, with the recipients in ascending order, followed by `payload`.
-    fn encode(&self, marker: EnvelopeMarker, payload: &[u8]) -> Result<Bytes, EnvelopeError> {
+    pub(crate) fn encode(
+        &self,
+        marker: EnvelopeMarker,
+        payload: &[u8],
+    ) -> Result<Bytes, EnvelopeError> {
         let mut recipients = smallvec::SmallVec::<[_; MAX_RECIPIENTS]>::from(&self.recipients[..]);
         recipients.sort_unstable();
         recipients.dedup();
@@ -168,6 +172,13 @@ impl<'bytes> EnvelopeFields<'bytes> {
             reference: self.reference.map(Into::into),
         }
     }
+}
+
+/// The marker and the key of `stored`, if it has an envelope with a key on a ledger with that marker.
+pub(crate) fn parse_key_of_any_ledger(stored: &[u8]) -> Option<(EnvelopeMarker, &str)> {
+    let marker = EnvelopeMarker(*stored.first_chunk()?);
+    let (fields, _) = EnvelopeFormat { marker, start: 0 }.parse_entry(Position(0), stored)?;
+    Some((marker, fields.idempotency_key?))
 }
 
 /// The encoding of a well-formed envelope, from its marker on.

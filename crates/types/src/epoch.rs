@@ -150,6 +150,11 @@ impl ConfigurationChange {
                 "test_ledger and commit_rule are fixed at genesis",
             ));
         }
+        if old.format_version.has_key_conflicts() && old.keyed_streams != new.keyed_streams {
+            return Err(VerifyError::InvalidEpochChange(
+                "keyed_streams is fixed at the activation of format_version 3",
+            ));
+        }
         if new.format_version < old.format_version {
             return Err(VerifyError::InvalidEpochChange("format_version never decreases"));
         }

@@ -39,6 +39,14 @@ pub enum VerifyError {
     UnknownAncestor(Height),
     #[error("batch {0} appends less than a quarter of its bytes, or may not be proposed")]
     UselessBatch(Digest),
+    #[error("invalid block: execution does not give its skip list")]
+    WrongSkipList,
+    #[error("the epoch's recent keys are unknown, so the block's skip list cannot be checked")]
+    UnknownKeyWindow,
+    #[error("invalid keyed submission: {0}")]
+    InvalidKeyedSubmission(&'static str),
+    #[error("the submission needs a read version of the current epoch")]
+    WrongReadEpoch,
     #[error("invalid report: {0}")]
     InvalidReport(&'static str),
     #[error("invalid evidence: {0}")]

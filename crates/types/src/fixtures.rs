@@ -3,11 +3,13 @@
 mod epoch_history;
 
 pub use self::epoch_history::{EpochEnd, EpochHistory, build_ending_proof};
+use crate::envelope::EnvelopeMarker;
 use crate::{
     AuditorId, Certificate, ClientIdentity, CloseRecord, CommitRule, Committee, Configuration,
-    ConfigurationChange, ConfigurationRecord, Digest, FormatVersion, Header, Limits, Member,
-    MemberId, NodeId, NodeIdentity, NodeSignature, OperatorId, Quorums, Salt, SignedStatement,
-    SigningKey, Statement, StreamHead, StreamKey, Submission, SubmissionHeader,
+    ConfigurationChange, ConfigurationRecord, Digest, Envelope, FormatVersion, Header,
+    KeyedStreams, Limits, Member, MemberId, NodeId, NodeIdentity, NodeSignature, OperatorId,
+    Quorums, ReadVersion, Salt, SignedStatement, SigningKey, Statement, StreamHead, StreamKey,
+    Submission, SubmissionHeader,
 };
 
 fn derive_key(role: &str, id: u32) -> SigningKey {
@@ -66,6 +68,7 @@ pub fn build_configuration(node_count: u16, member_count: u32) -> Configuration 
         commit_rule: CommitRule::Hybrid,
         max_faulty: Quorums::get_highest_max_faulty(node_count.into()) as u16,
         limits: Limits::default(),
+        keyed_streams: KeyedStreams::DEFAULT,
         nodes: (0..node_count).map(NodeId).map(build_node_identity).collect(),
         standby_nodes: Vec::new(),
         operators: build_identities(node_count.into(), OperatorId, derive_operator_key),
@@ -97,6 +100,30 @@ pub fn sign_submission(
     let header = SubmissionHeader { stream, previous, salt: Salt([7; 16]) };
     Submission::sign(committee.ledger_id(), header, payloads, &derive_member_key(stream.member_id))
         .expect("the payloads are within the limits")
+}
+
+/// Signs an entry for each of `keys`, with a read version of the epoch of `committee`.
+pub fn sign_keyed_submission(
+    committee: &Committee,
+    stream: StreamKey,
+    previous: StreamHead,
+    read_size: u64,
+    keys: &[impl AsRef<str>],
+) -> Submission {
+    let header = SubmissionHeader { stream, previous, salt: Salt([7; 16]) };
+    let read_version =
+        ReadVersion { genesis_digest: committee.genesis_block().digest, size: read_size };
+    let payloads = Vec::from_iter(keys.iter().map(|it| encode_keyed_entry(committee, it.as_ref())));
+    let key = derive_member_key(stream.member_id);
+    Submission::sign_keyed(committee.ledger_id(), header, read_version, &payloads, &key)
+        .expect("the keys are distinct and within the limits")
+}
+
+/// The stored bytes of an entry whose idempotency key and payload are `key`.
+pub fn encode_keyed_entry(committee: &Committee, key: &str) -> bytes::Bytes {
+    let envelope = Envelope { idempotency_key: Some(key.into()), ..Envelope::default() };
+    let marker = EnvelopeMarker::from_ledger_id(committee.ledger_id());
+    envelope.encode(marker, key.as_bytes()).expect("the key is valid")
 }
 
 pub fn sign_statement(

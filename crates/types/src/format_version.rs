@@ -36,11 +36,15 @@ impl FormatVersion {
     pub const V1: Self = Self(1);
     /// Since release 0.8.0.
     pub const V2: Self = Self(2);
-    /// The version of new ledgers, and the highest that this release runs and verifies.
+    /// Since release 0.9.0.
+    pub const V3: Self = Self(3);
+    /// The version of new ledgers.
     pub const LATEST: Self = Self::V2;
+    /// The highest version that this release runs and verifies.
+    pub const MAX_SUPPORTED: Self = Self::V3;
 
     pub fn is_supported(self) -> bool {
-        (Self::V1..=Self::LATEST).contains(&self)
+        (Self::V1..=Self::MAX_SUPPORTED).contains(&self)
     }
 
     /// C12: whether members have names and further keys, digests cover only the root of their list, and
@@ -67,6 +71,12 @@ impl FormatVersion {
     /// S4, S8: whether `quorum` votes commit a header's own checkpoint.
     pub fn commits_in_one_round(self) -> bool {
         self >= Self::V2
+    }
+
+    /// I1 to I6: whether keyed submissions have read versions, the voters decide their conflicts, and blocks
+    /// have a [`crate::SkipList`].
+    pub fn has_key_conflicts(self) -> bool {
+        self >= Self::V3
     }
 }
 

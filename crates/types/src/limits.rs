@@ -13,6 +13,8 @@ pub const MAX_BATCH_BYTES: usize = 2 << 20;
 pub const MAX_BATCH_EXPANSION: usize = 8;
 /// The most control records in one batch, unless they form a close record (T1).
 pub const MAX_BATCH_CONTROL_RECORDS: usize = 4;
+/// I2: the most keys in the keyed submissions of one batch.
+pub const MAX_BATCH_KEYS: usize = 16_384;
 /// The most batches in one block.
 pub const MAX_BLOCK_BATCHES: usize = 1024;
 /// The highest total length of the batches of one block, without compression.

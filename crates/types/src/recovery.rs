@@ -78,6 +78,7 @@ impl Block {
             batch_digests: vec![batch.digest()],
             proposal_signature: Signature::ZERO,
             justification: None,
+            skipped_submissions: crate::SkipList::default(),
         }
     }
 }

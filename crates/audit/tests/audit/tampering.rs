@@ -8,7 +8,7 @@ use nuvale_audit::FindingKind::{Damaged, Invalid};
 use nuvale_audit::Report;
 use nuvale_execution::LogRecord;
 use nuvale_types::fixtures::{derive_member_key, sign_submission};
-use nuvale_types::{Batch, Justification, MemberId, StreamHead, Submission};
+use nuvale_types::{Batch, Justification, MemberId, SkipList, StreamHead, Submission};
 
 use crate::harness::{
     Chain, DataDirectory, ENTRIES_PER_BLOCK, ENTRIES_PER_SUBMISSION, PAYLOAD_BYTES, build_genesis,
@@ -165,7 +165,7 @@ fn a_certified_entry_with_a_used_sequence_number() {
     let next = chain.builder.sign_next_submission(stream, &["next"]);
     let [repeated, next] = [repeated, next]
         .map(|submission| vec![chain.builder.build_batch(vec![submission], Vec::new())]);
-    let execution = chain.builder.state.execute(&[], &next);
+    let execution = chain.builder.state.execute(&[], &next, SkipList::EMPTY);
     chain.commits.push(chain.builder.commit_execution(repeated, execution));
     expect_finding(chain.write_directory().run_audit(), Invalid, BLOCK_START);
 }
@@ -179,7 +179,7 @@ fn an_uncertified_block_with_a_wrong_checkpoint() {
         let submission = chain.builder.sign_next_submission(stream, &[payload]);
         vec![chain.builder.build_batch(vec![submission], Vec::new())]
     });
-    let execution = chain.builder.state.execute(&[], &executed);
+    let execution = chain.builder.state.execute(&[], &executed, SkipList::EMPTY);
     chain.commits.push(chain.builder.commit_execution(logged, execution));
     let mut records = chain.build_records();
     records.pop();
@@ -194,7 +194,7 @@ fn a_wrong_checkpoint_within_a_later_chunk_that_the_next_block_corrects() {
     let submission = chain.builder.sign_next_submission(stream, &["late"]);
     let batches = vec![chain.builder.build_batch(vec![submission], Vec::new())];
     for (logged, executed) in [(Vec::new(), &batches[..]), (batches.clone(), &[])] {
-        let execution = chain.builder.state.execute(&[], executed);
+        let execution = chain.builder.state.execute(&[], executed, SkipList::EMPTY);
         chain.commits.push(chain.builder.commit_execution(logged, execution));
     }
     let report = chain.add_blocks("entry", 700).write_directory().run_audit();

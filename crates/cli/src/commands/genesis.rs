@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use nuvale_api::files::write_cluster_file;
-use nuvale_types::{CommitRule, Configuration, FormatVersion, Limits, Quorums};
+use nuvale_types::{CommitRule, Configuration, FormatVersion, KeyedStreams, Limits, Quorums};
 
 use super::configuration::describe_quorums;
 use crate::exit::ClassifyError;
@@ -44,6 +44,7 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         commit_rule: CommitRule::Hybrid,
         max_faulty: arguments.max_faulty.unwrap_or(highest_max_faulty),
         limits: Limits::default(),
+        keyed_streams: KeyedStreams::DEFAULT,
         nodes,
         standby_nodes: Vec::new(),
         operators,

@@ -180,7 +180,7 @@ impl Availability {
                 && let Some(batch) = self.pool.find_batch(digest)
                 && (is_proposing || !batch.submissions().is_empty())
                 && self.measurement_budget.try_charge(peer, batch, environment.now())
-                && chain.state().measure_batch(batch).is_useful()
+                && chain.state().measure_batch(batch, chain.get_skip_rule()).is_useful()
             {
                 self.pool_batch(peer, batch.clone(), environment);
             }
@@ -253,8 +253,10 @@ impl Availability {
         let is_own = source == Source::from_origin(self.config.node_id);
         loop {
             let oldest = self.pool.iter_source(source).next()?;
-            let (effect, digest) =
-                (chain.state().measure_batch(&oldest.batch), oldest.batch.digest());
+            let (effect, digest) = (
+                chain.state().measure_batch(&oldest.batch, chain.get_skip_rule()),
+                oldest.batch.digest(),
+            );
             let age = environment.now() - oldest.arrived_at;
             if effect.is_useful() {
                 return Some((oldest.clone(), effect));

@@ -5,13 +5,13 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use nuvale_execution::{
-    Ancestry, Commit, CommittedState, ExecutedBlock, Execution, FullBlock, check_vote_rules,
-    validate_executed_block,
+    Ancestry, Commit, CommittedState, ExecutedBlock, Execution, FullBlock, KeyTable, SkipRule,
+    check_vote_rules, validate_executed_block,
 };
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
-    Block, BlockId, BlockRef, Digest, Header, Height, VerifiedCertificate, VerifyError, View,
-    VoteProof,
+    Block, BlockId, BlockRef, Digest, Header, Height, SkipList, VerifiedCertificate, VerifyError,
+    View, VoteProof,
 };
 
 use super::pending::{PendingBlock, PendingBlocks, Requirement};
@@ -35,6 +35,8 @@ pub(crate) fn get_parent_key(header: &Header) -> BlockKey {
 pub(crate) struct Chain {
     pub windows: HeightWindows,
     state: CommittedState,
+    /// Of the key window of `state`, if it has one.
+    key_table: Option<KeyTable>,
     pending: PendingBlocks,
     /// Descendants of the committed tip that passed the checks of S2.
     validated: BTreeMap<BlockKey, Arc<ExecutedBlock>>,
@@ -71,6 +73,7 @@ impl Chain {
                 .cloned(),
             windows: HeightWindows::default(),
             anchor_time: AnchorTime::new(&state),
+            key_table: KeyTable::from_state(&state),
             state,
             pending: PendingBlocks::default(),
             validated: BTreeMap::new(),
@@ -83,6 +86,11 @@ impl Chain {
 
     pub fn state(&self) -> &CommittedState {
         &self.state
+    }
+
+    /// How to execute a new block. Without a key window, this node accepts no such block.
+    pub fn get_skip_rule(&self) -> SkipRule<'_> {
+        self.key_table.as_ref().map_or(SkipRule::Listed(SkipList::EMPTY), SkipRule::Checked)
     }
 
     pub fn anchor_time(&self) -> AnchorTime {
@@ -318,16 +326,30 @@ impl Chain {
             .find(|pending| self.find_extendable(get_parent_key(&pending.block.header)).is_some())
     }
 
-    /// S2: validates a block whose parent is extendable.
+    /// S2, I4: validates a block whose parent is extendable. Execution follows the skip list of a block that
+    /// `is_exempt`, if that list differs from I3 or this node lacks the key window.
     pub fn validate_block(
         &self,
         full_block: Arc<FullBlock>,
         execution: Option<Execution>,
+        is_exempt: impl Fn() -> bool,
     ) -> Result<Arc<ExecutedBlock>, VerifyError> {
         let parent = get_parent_key(&full_block.block.header);
-        self.apply_to_ancestry(parent, |ancestry| {
-            validate_executed_block(ancestry, full_block, execution)
-        })
+        let validate = |key_table, execution| {
+            self.apply_to_ancestry(parent, key_table, |ancestry| {
+                validate_executed_block(ancestry, full_block.clone(), execution)
+            })
+        };
+        let checked = match &self.key_table {
+            Some(table) => validate(Some(table), execution),
+            None => Err(VerifyError::UnknownKeyWindow),
+        };
+        match checked {
+            Err(VerifyError::WrongSkipList | VerifyError::UnknownKeyWindow) if is_exempt() => {
+                validate(None, None)
+            }
+            result => result,
+        }
     }
 
     /// S2: checks the rules for new votes on the validated block `key`, and on its ancestors above
@@ -341,12 +363,18 @@ impl Chain {
             |block: &&Arc<ExecutedBlock>| block.full_block.id.height > checked_height;
         self.iter_uncommitted(key).take_while(is_unchecked).try_for_each(|block| {
             let parent = get_parent_key(&block.full_block.block.header);
-            self.apply_to_ancestry(parent, |ancestry| check_vote_rules(ancestry, block))
+            self.apply_to_ancestry(parent, None, |ancestry| check_vote_rules(ancestry, block))
         })
     }
 
-    fn apply_to_ancestry<T>(&self, parent: BlockKey, apply: impl FnOnce(&Ancestry<'_>) -> T) -> T {
+    fn apply_to_ancestry<T>(
+        &self,
+        parent: BlockKey,
+        key_table: Option<&KeyTable>,
+        apply: impl FnOnce(&Ancestry<'_>) -> T,
+    ) -> T {
         apply(&Ancestry {
+            key_table,
             state: &self.state,
             uncommitted: self.iter_uncommitted(parent).map(|block| &**block).collect(),
             find_committed: &|height, digest| {
@@ -381,6 +409,9 @@ impl Chain {
         let commit = Commit { blocks, certificate };
         self.anchor_time = self.anchor_time.apply_commit(&commit, self);
         self.state.apply_commit(&commit);
+        if let Some(table) = &mut self.key_table {
+            table.update(&self.state);
+        }
         if commit.ends_epoch() {
             self.pending = PendingBlocks::default();
             self.validated.clear();

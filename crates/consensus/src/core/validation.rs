@@ -99,7 +99,9 @@ impl Core {
         self.accept_block(full_block, false, true, outbox)
     }
 
-    /// S2. The signatures of the leader and in the batches are verified. `is_exempt` allows a useless batch.
+    /// S2. The signatures of the leader and in the batches are verified. `is_exempt` allows a useless batch,
+    /// and a skip list that differs from I3. Any other block is checked here, before the log: a logged block can
+    /// become a view's base without an honest vote (I4).
     ///
     /// The execution is last, because a short block can name megabytes of batches. A leader can make it fail
     /// once per view.
@@ -123,7 +125,9 @@ impl Core {
         let certificate = self.verify_justification(&full_block.block)?;
         let own = self.proposed_execution.take_if(|(own_id, _)| *own_id == id);
         let executed = (self.chain)
-            .validate_block(full_block.clone(), own.map(|(_, execution)| execution))
+            .validate_block(full_block.clone(), own.map(|(_, execution)| execution), || {
+                is_exempt(&self.chain)
+            })
             .and_then(|executed| match executed.execution.useless_batch_index {
                 Some(index) if !is_exempt(&self.chain) => {
                     Err(VerifyError::UselessBatch(full_block.batches[index].digest()))
@@ -145,7 +149,7 @@ impl Core {
     /// Whether the signed header alone causes `error`. Any node that serves a block can change its justification.
     fn is_leader_at_fault(&self, full_block: &FullBlock, error: &VerifyError) -> bool {
         let parent = self.chain.find_valid_block(get_parent_key(&full_block.block.header));
-        !matches!(error, VerifyError::UnknownAncestor(_))
+        !matches!(error, VerifyError::UnknownAncestor(_) | VerifyError::UnknownKeyWindow)
             && full_block.validate_content(&self.config.committee).is_ok()
             && check_justification_kind(&full_block.block, parent.map(|it| &it.header)).is_ok()
     }

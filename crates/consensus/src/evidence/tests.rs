@@ -72,6 +72,7 @@ fn build_chain(
             batch_digests: Vec::new(),
             proposal_signature: proposal.signature,
             justification: None,
+            skipped_submissions: Default::default(),
         })
     };
     (0..length).map(build_block).collect()

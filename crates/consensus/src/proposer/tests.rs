@@ -47,7 +47,7 @@ impl TestLeader {
     }
 
     fn select_batches(&mut self) -> Selection {
-        let mut builder = self.chain.state().start_block(&[]);
+        let mut builder = self.chain.state().start_block(&[], self.chain.get_skip_rule());
         self.selector.take_batches(&mut builder, &self.pool, GAP_TIMEOUT, self.now)
     }
 

@@ -55,7 +55,7 @@ impl Replica {
             if parent.is_none() || chain.find_extendable(key).is_some() {
                 continue;
             }
-            match chain.validate_block(full_block.clone(), None) {
+            match chain.validate_block(full_block.clone(), None, || true) {
                 Ok(executed) => self.core.append_block(executed, &mut self.environment.outbox),
                 Err(error) => {
                     tracing::error!(block = ?full_block.id, %error, "a committed block is invalid");

@@ -106,7 +106,7 @@ impl Replica {
             return;
         }
         let full_block = Arc::new(FullBlock::from_recovery_proof(&proof));
-        let executed = match self.core.chain().validate_block(full_block, None) {
+        let executed = match self.core.chain().validate_block(full_block, None, || true) {
             Ok(executed) => executed,
             Err(error) => return tracing::error!(%error, "cannot commit the recovery block"),
         };

@@ -43,7 +43,7 @@ impl Forecast {
             let head = end_heads
                 .entry(stream)
                 .or_insert_with(|| *start_heads.entry(stream).or_insert(previous));
-            if *head == StreamHead::EMPTY {
+            if *head == StreamHead::EMPTY || submission.read_version().is_some() {
                 return None;
             }
             if *head == previous {

@@ -187,11 +187,12 @@ impl Replay {
         &self,
         header: &Header,
         batches: &[Arc<Batch>],
+        skip_list: &nuvale_types::SkipList,
     ) -> Result<Execution, VerifyError> {
         let ancestors =
             self.execute_chain(Height(header.height.0.saturating_sub(1)), header.parent)?;
         let ancestors: Vec<_> = ancestors.iter().rev().map(|block| &block.execution).collect();
-        Ok(self.state.execute(&ancestors, batches))
+        Ok(self.state.execute(&ancestors, batches, skip_list))
     }
 
     /// The checkpoint of the highest logged block, committed or not, whose chain is complete and
@@ -278,6 +279,7 @@ impl Replay {
         let mut blocks: Vec<Arc<ExecutedBlock>> = Vec::new();
         for full_block in self.find_chain(height, digest)? {
             let ancestry = Ancestry {
+                key_table: None,
                 state: &self.state,
                 uncommitted: blocks.iter().rev().map(|block| &**block).collect(),
                 find_committed: &|height, digest| {

@@ -6,10 +6,12 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use nuvale_types::{Certificate, Height, StreamHead, StreamKey, VerifyError};
+use nuvale_types::{
+    Certificate, ControlRecord, Height, SkipList, StreamHead, StreamKey, VerifyError,
+};
 
 use super::{Forecast, LogRecord, Replay};
-use crate::{Execution, FullBlock};
+use crate::{Execution, FullBlock, SkipRule};
 
 impl Replay {
     /// Returns a copy that can replay `records`, and reaches the state that this gives if it succeeds.
@@ -34,11 +36,17 @@ impl Replay {
     ) -> Self {
         let new_blocks = records.iter().filter_map(LogRecord::as_block);
         let blocks = self.uncommitted_blocks.values().chain(new_blocks);
-        let submissions = blocks.flat_map(|block| &block.batches).flat_map(|it| it.submissions());
+        let batches = blocks.flat_map(|block| &block.batches);
+        let written = batches.clone().flat_map(|it| it.submissions()).map(|it| it.stream());
+        // An activation removes the keyed streams from the stream counts, so its part needs every head.
+        let may_activate_keys = !self.state.committee().format_version().has_key_conflicts()
+            && batches.flat_map(|batch| &batch.header().control_records).any(|record| {
+                matches!(record, ControlRecord::Configuration(record)
+                    if record.change.configuration.format_version.has_key_conflicts())
+            });
+        let idle = may_activate_keys.then(|| self.state.streams.iter_heads().map(|it| it.0));
         Self {
-            state: self
-                .state
-                .extract_part(heads, submissions.map(|submission| submission.stream())),
+            state: self.state.extract_part(heads, written.chain(idle.into_iter().flatten())),
             recent_blocks: self.recent_blocks.clone(),
             uncommitted_blocks: self.uncommitted_blocks.clone(),
             last_votes: self.last_votes.clone(),
@@ -86,10 +94,8 @@ impl Replay {
     }
 
     pub(super) fn execute_as_one(&self, blocks: &[&Arc<FullBlock>]) -> Execution {
-        let mut builder = self.state.start_block(&[]);
-        for batch in blocks.iter().flat_map(|block| &block.batches) {
-            builder.try_add_batch(batch, |_| true);
-        }
+        let mut builder = self.state.start_block(&[], SkipRule::Listed(SkipList::EMPTY));
+        blocks.iter().for_each(|block| builder.add_block(block));
         builder.finish()
     }
 }

@@ -188,7 +188,8 @@ fn commit_chain(
     let mut blocks: Vec<Arc<ExecutedBlock>> = Vec::new();
     for full_block in chain {
         let ancestors: Vec<_> = blocks.iter().rev().map(|block| &block.execution).collect();
-        let execution = state.execute(&ancestors, &full_block.batches);
+        let execution =
+            state.execute(&ancestors, &full_block.batches, &full_block.block.skipped_submissions);
         if execution.checkpoint != full_block.block.header.checkpoint {
             return Err(RebuildError::FalseStreamHeads { node_id, height: full_block.id.height });
         }

@@ -98,6 +98,7 @@ impl BlockTree<'_> {
         copy.verify_signatures(self.state.committee())?;
         let ancestors = self.iter_chain(copy.block.header.parent);
         let ancestry = Ancestry {
+            key_table: None,
             state: self.state,
             uncommitted: ancestors.map(|block| &*block.executed).collect(),
             find_committed: &|_, digest| self.reported.find_block(digest),

@@ -206,7 +206,13 @@ fn build_child(
         (simulation.get_committee(), Statement::Proposal(header.compute_id()));
     let proposal_signature =
         sign_statement(committee, committee.get_leader(header.view), statement).signature;
-    let block = Block { header, batch_digests, proposal_signature, justification: None };
+    let block = Block {
+        header,
+        batch_digests,
+        proposal_signature,
+        justification: None,
+        skipped_submissions: Default::default(),
+    };
     let message = Message::Proposal { block: block.into(), origins: Vec::new() };
     (header, Packet::Message(Envelope { epoch: header.epoch, message }))
 }

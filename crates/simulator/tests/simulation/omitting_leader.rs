@@ -67,6 +67,7 @@ impl Cluster {
             batch_digests: vec![digest],
             proposal_signature: signed.signature,
             justification: None,
+            skipped_submissions: Default::default(),
         });
         let message = Message::Proposal { block, origins: Vec::new() };
         let packet = Packet::Message(Envelope { epoch: header.epoch, message });

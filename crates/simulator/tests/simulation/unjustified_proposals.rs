@@ -46,7 +46,13 @@ fn a_proposal_of_a_later_view_without_a_valid_justification_causes_no_work() -> 
         let proposal_signature =
             sign_statement(simulation.get_committee(), node_id, Statement::Proposal(proposal))
                 .signature;
-        let block = Arc::new(Block { header, batch_digests, proposal_signature, justification });
+        let block = Arc::new(Block {
+            header,
+            batch_digests,
+            proposal_signature,
+            justification,
+            skipped_submissions: Default::default(),
+        });
         for message in [
             Message::Proposal { block, origins: Vec::new() },
             Message::Heartbeat { proposal, needs_votes: true, certificate: None },

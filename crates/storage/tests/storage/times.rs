@@ -15,7 +15,7 @@ use nuvale_types::fixtures::{
 };
 use nuvale_types::{
     Batch, Block, Checkpoint, Committee, ConfigurationRecord, Epoch, FormatVersion, Header, Height,
-    Position, RecoveryPlan, View,
+    Position, RecoveryPlan, SkipList, View,
 };
 
 use crate::harness::{
@@ -246,7 +246,7 @@ pub fn commit_recovery(builder: &mut ChainBuilder) -> Commit {
     let signed = sign_configuration_record(&committee, committee.configuration().clone());
     let record = Arc::new(ConfigurationRecord { signatures: Vec::new(), ..signed });
     let batch = Batch::from_recovery_record(committee.epoch(), record.clone());
-    let execution = builder.state.execute(&[], &[batch.into()]);
+    let execution = builder.state.execute(&[], &[batch.into()], SkipList::EMPTY);
     let inclusion_proof = execution.seal.as_ref().unwrap().inclusion_proof.clone();
     let plan = RecoveryPlan::new(
         &committee,

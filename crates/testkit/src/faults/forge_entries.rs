@@ -7,8 +7,8 @@ use std::time::Duration;
 use nuvale_consensus::{Input, Message, Output, Recipients, Timestamp};
 use nuvale_execution::{Execution, FullBlock, LogRecord};
 use nuvale_types::{
-    Batch, BatchHeader, Block, Checkpoint, Epoch, Header, MemberId, Salt, SigningKey, Statement,
-    StreamHead, StreamId, StreamKey, Submission, SubmissionHeader, View,
+    Batch, BatchHeader, Block, Checkpoint, Epoch, Header, MemberId, Salt, SigningKey, SkipList,
+    Statement, StreamHead, StreamId, StreamKey, Submission, SubmissionHeader, View,
 };
 
 use super::behavior::{Behavior, Context, reveals_chain};
@@ -58,17 +58,17 @@ impl ForgeEntries {
         batch: &Arc<Batch>,
     ) -> Option<Checkpoint> {
         let state = context.replica.committed_state();
-        let mut batch_lists = vec![std::slice::from_ref(batch)];
+        let mut batch_lists = vec![(std::slice::from_ref(batch), SkipList::EMPTY)];
         let mut digest = header.parent;
         while digest != state.tip().digest {
             let ancestor = self.logged_blocks.iter().find(|block| block.id.digest == digest)?;
-            batch_lists.push(&ancestor.batches);
+            batch_lists.push((&ancestor.batches, &ancestor.block.skipped_submissions));
             digest = ancestor.block.header.parent;
         }
         let mut executions: Vec<Execution> = Vec::new();
-        for batches in batch_lists.into_iter().rev() {
+        for (batches, skip_list) in batch_lists.into_iter().rev() {
             let ancestors: Vec<_> = executions.iter().rev().collect();
-            executions.push(state.execute(&ancestors, batches));
+            executions.push(state.execute(&ancestors, batches, skip_list));
         }
         executions.pop().map(|execution| execution.checkpoint)
     }
@@ -86,7 +86,13 @@ impl ForgeEntries {
         let proposal_signature = context.sign_statement(Statement::Proposal(id))?.signature;
         let vote = context.sign_vote(id, proposal_signature)?;
         let justification = honest.justification.clone();
-        let block = Block { header, batch_digests, proposal_signature, justification };
+        let block = Block {
+            header,
+            batch_digests,
+            proposal_signature,
+            justification,
+            skipped_submissions: Default::default(),
+        };
         context.emit_output(Output::SendBatch(Recipients::All, batch));
         context.send_message(
             Recipients::All,

@@ -99,7 +99,7 @@ impl MessageSigner {
             format_version: self.committee.format_version(),
             ledger_id: self.committee.ledger_id(),
             epoch: self.committee.epoch(),
-            batch_list_digest: Header::hash_batch_list(&block.batch_digests),
+            batch_list_digest: block.compute_batch_list_digest(),
             ..block.header
         };
         block.proposal_signature =

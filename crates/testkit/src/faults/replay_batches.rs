@@ -39,6 +39,7 @@ fn send_proposal(
         batch_digests,
         proposal_signature,
         justification: template.justification.clone(),
+        skipped_submissions: Default::default(),
     };
     context.send_message(
         Recipients::All,

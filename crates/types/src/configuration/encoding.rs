@@ -11,11 +11,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::encode;
 use crate::{
-    ClientIdentity, Configuration, ConfigurationError, FormatVersion, Member, MemberId, MemberList,
+    ClientIdentity, Configuration, ConfigurationError, FormatVersion, KeyedStreams, Member,
+    MemberId, MemberList,
 };
 
 impl Configuration {
-    /// Every field but the auditors and the members.
+    /// Every field but the auditors, the members and `keyed_streams`, which changes only with the version.
     fn get_certifier_fields(&self) -> impl BorshSerialize {
         let Self {
             format_version,
@@ -26,11 +27,19 @@ impl Configuration {
             nodes,
             standby_nodes,
             operators,
+            keyed_streams: _,
             auditors: _,
             members: _,
         } = self;
         let settings = (format_version, test_ledger, commit_rule, max_faulty, limits);
         (settings, nodes, standby_nodes, operators)
+    }
+
+    fn serialize_keyed_streams<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self.format_version.has_key_conflicts() {
+            true => self.keyed_streams.serialize(writer),
+            false => Ok(()),
+        }
     }
 
     /// Compares all that the verification of a certificate or of an operator quorum depends on (C12).
@@ -49,7 +58,9 @@ impl BorshSerialize for Signed<'_, Configuration> {
             return configuration.serialize(writer);
         }
         let members = configuration.members.get_checkpoint();
-        (configuration.get_certifier_fields(), &configuration.auditors, members).serialize(writer)
+        (configuration.get_certifier_fields(), &configuration.auditors, members)
+            .serialize(writer)?;
+        configuration.serialize_keyed_streams(writer)
     }
 }
 
@@ -57,7 +68,8 @@ impl BorshSerialize for Configuration {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.get_certifier_fields(), &self.auditors).serialize(writer)?;
         if self.format_version.has_member_tree() {
-            return self.members.serialize(writer);
+            self.members.serialize(writer)?;
+            return self.serialize_keyed_streams(writer);
         }
         Vec::from_iter(self.members.iter().map(|member| (member.id, &member.key))).serialize(writer)
     }
@@ -78,12 +90,17 @@ impl BorshDeserialize for Configuration {
             let members = Vec::<ClientIdentity<MemberId>>::deserialize_reader(reader)?;
             members.into_iter().map(|member| Member::new(member.id, member.key)).collect()
         };
+        let keyed_streams = match format_version.has_key_conflicts() {
+            true => KeyedStreams::deserialize_reader(reader)?,
+            false => KeyedStreams::DEFAULT,
+        };
         Ok(Self {
             format_version,
             test_ledger,
             commit_rule,
             max_faulty,
             limits,
+            keyed_streams,
             nodes,
             standby_nodes,
             operators,

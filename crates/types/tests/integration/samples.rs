@@ -77,7 +77,13 @@ pub fn build_block() -> Block {
     let view_start = Justification::ViewStarts(Vec::new()).get_statement(&header);
     let justification = Justification::ViewStarts(collect_signatures(&COMMITTEE, view_start, 5));
     let (proposal_signature, justification) = (proposal.signature, Some(justification));
-    Block { header, batch_digests, proposal_signature, justification }
+    Block {
+        header,
+        batch_digests,
+        proposal_signature,
+        justification,
+        skipped_submissions: Default::default(),
+    }
 }
 
 pub fn build_receipt() -> Receipt {
