@@ -13,6 +13,15 @@ use crate::{Client, Error, NodeError};
 /// How long [`Client::refresh_epochs`] waits for further nodes if fewer than a quorum answer.
 const SILENT_NODE_TIMEOUT: Duration = Duration::from_secs(1);
 
+impl Node {
+    async fn fetch_epochs_after_commit(self) -> Result<(), NodeError> {
+        match self.clone().get_status(GetStatusRequest { awaits_commit: true }).await?.cause {
+            Some(cause) => Err(NodeError::Unavailable(cause)),
+            None => self.fetch_epochs().await,
+        }
+    }
+}
+
 impl Client {
     /// Fetches and verifies the epochs that a quorum knows, or else the reachable nodes or the pinned
     /// one. It works after a disaster too, so unlike [`Client::fetch_epochs_until`] it does not show
@@ -25,11 +34,13 @@ impl Client {
         Ok(self.check_fork()?)
     }
 
-    /// Like [`Client::refresh_epochs`], and fails unless a quorum, `max_faulty + 1` ready voters or the
-    /// pinned node answer.
+    /// Like [`Client::refresh_epochs`], and fails unless a quorum answers, or `max_faulty + 1` voters or the
+    /// pinned node that have committed a block since the call.
     pub async fn confirm_epochs(&self) -> Result<(), Error> {
         self.retry(Node::fetch_epochs).await?;
-        if !self.is_pinned() && !self.fetch_epochs_from_reachable_nodes().await {
+        if self.is_pinned() {
+            Box::pin(self.confirm_epochs_of_pinned_node()).await?;
+        } else if !self.fetch_epochs_from_reachable_nodes().await {
             tokio::select! {
                 result = self.fetch_epochs_until(|| false) => result?,
                 Ok(()) = Box::pin(self.fetch_epochs_from_ready_nodes()) => {}
@@ -38,17 +49,29 @@ impl Client {
         Ok(self.check_fork()?)
     }
 
+    /// The pinned node may be cut off. A quorum is the faster witness, because an idle ledger commits only five
+    /// requested blocks a second.
+    async fn confirm_epochs_of_pinned_node(&self) -> Result<(), Error> {
+        let ask_quorum = async {
+            if !self.fetch_epochs_from_reachable_nodes().await {
+                self.fetch_epochs_until(|| false).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        let result = tokio::select! {
+            Ok(()) = ask_quorum => Ok(()),
+            result = self.retry(Node::fetch_epochs_after_commit) => result,
+        };
+        self.close_surplus_channels_later();
+        result
+    }
+
     /// For a client that reaches no quorum. One of these nodes is honest, and has committed a block since the call.
     async fn fetch_epochs_from_ready_nodes(&self) -> Result<(), Error> {
-        let fetch = |node: Node| async move {
-            match node.clone().get_status(GetStatusRequest { awaits_commit: true }).await?.cause {
-                Some(cause) => Err(NodeError::Unavailable(cause)),
-                None => node.fetch_epochs().await,
-            }
-        };
         loop {
             let committee = self.cluster().get_committee();
-            let result = self.collect_answers(None, fetch, |_, ()| {}).await;
+            let result =
+                self.collect_answers(None, Node::fetch_epochs_after_commit, |_, ()| {}).await;
             if self.cluster().get_committee().epoch() == committee.epoch() {
                 return result;
             }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, poll};
 use nuvale_api::proto::RefusalReason;
-use nuvale_client::{AppendError, ClientOptions, Rejection, StreamOptions, StreamWriter};
+use nuvale_client::{AppendError, ClientOptions, NodeId, Rejection, StreamOptions, StreamWriter};
 use tokio::time::timeout;
 
 use crate::mock::{Behavior, MockCluster, STREAM, build_payloads};
@@ -299,4 +299,34 @@ async fn ready_nodes_confirm_the_entry_limit_to_a_client_that_reaches_no_quorum(
     mock.close_genesis_listeners(2..4).await;
     mock.set_all_behaviors(&Behavior::CommitOnRequest);
     mock.build_client().confirm_entry_limit(STREAM, 1).await.unwrap();
+}
+
+/// A bulk input is checked against the confirmed epoch, and would commit in part.
+#[tokio::test]
+async fn a_lagging_pinned_node_confirms_no_outdated_entry_limit() {
+    for reaches_quorum in [true, false] {
+        let mock = MockCluster::start().await;
+        let outdated_ledger = std::sync::Arc::new(mock.lock_ledger().clone().into());
+        let mut configuration = mock.genesis.clone();
+        configuration.limits.max_entry_bytes = 1000;
+        mock.lock_ledger().change_configuration(configuration);
+        mock.set_behavior(0, Behavior::ServeWithoutCommits(outdated_ledger));
+        if !reaches_quorum {
+            mock.close_genesis_listeners(1..4).await;
+        }
+        let timeout = if reaches_quorum { TEST_TIMEOUT } else { SHORT_TIMEOUT };
+        let options = ClientOptions { pinned_node: Some(NodeId(0)), timeout, ..Default::default() };
+        let client = mock.build_client_with(options);
+        assert_eq!(client.confirm_epochs().await.is_ok(), reaches_quorum);
+        assert_eq!(client.cluster().get_max_entry_bytes() == 1000, reaches_quorum);
+    }
+}
+
+#[tokio::test]
+async fn a_pinned_node_that_commits_confirms_the_entry_limit_alone() {
+    let mock = MockCluster::start().await;
+    mock.close_genesis_listeners(1..4).await;
+    mock.set_behavior(0, Behavior::CommitOnRequest);
+    let options = ClientOptions { pinned_node: Some(NodeId(0)), ..Default::default() };
+    mock.build_client_with(options).confirm_epochs().await.unwrap();
 }

@@ -153,19 +153,3 @@ async fn a_committed_key_gets_its_receipt_without_a_quorum() {
     };
     expect_failure(repeat_key.await.is_some());
 }
-
-/// A bulk input is checked against the confirmed epoch, so it can commit in part.
-#[tokio::test]
-async fn a_lagging_pinned_node_confirms_no_outdated_entry_limit() {
-    let mock = MockCluster::start().await;
-    let outdated_ledger = std::sync::Arc::new(mock.lock_ledger().clone().into());
-    let mut configuration = mock.genesis.clone();
-    configuration.limits.max_entry_bytes = 1000;
-    mock.lock_ledger().change_configuration(configuration);
-    mock.set_behavior(0, Behavior::Serve(outdated_ledger));
-    let (pinned_node, timeout) = (Some(NodeId(0)), Duration::from_secs(60));
-    let client =
-        mock.build_client_with(ClientOptions { pinned_node, timeout, ..Default::default() });
-    let is_confirmed = client.confirm_epochs().await.is_ok();
-    expect_failure(!is_confirmed || client.cluster().get_committee().epoch().0 == 1);
-}

@@ -413,10 +413,13 @@ impl Ledger for MockService {
     }
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Answer<GetStatusResponse> {
-        if request.get_ref().awaits_commit
-            && matches!(self.get_behavior(), Behavior::CommitOnRequest)
-        {
-            self.0.ledger.lock().commit_recent_block();
+        match self.get_behavior() {
+            _ if !request.get_ref().awaits_commit => {}
+            Behavior::CommitOnRequest => self.0.ledger.lock().commit_recent_block(),
+            Behavior::ServeWithoutCommits(_) => {
+                return Err(Status::unavailable("the node has committed no block"));
+            }
+            _ => {}
         }
         let is_ready = !matches!(self.get_behavior(), Behavior::Recovering);
         let cause = if is_ready { "" } else { "the node is recovering" }.to_owned();
