@@ -16,6 +16,6 @@ fails for a file with records of two logs.
 
 **Cost.** A payload in a damaged or torn block can imitate a record, and so cause a refusal or a slow scan. A segment whose only record is torn is refused too. The operator then moves the directory aside.
 
-**Limits.** A block whose own body is damaged is not compared, if its file has other records. Files with other names, such as `log/backup.tar`, are erased unread.
+**Limits.** Damaged blocks and files with other names needed [a further fix](bug-wipe-erased-a-damaged-dropped-block.md).
 
 **Tests.** `a_segment_is_compared_without_its_header_and_at_any_path` and `records_across_and_after_the_end_of_a_read_are_found_once`.

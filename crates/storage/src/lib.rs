@@ -58,7 +58,7 @@ pub use ledger::{
 };
 pub use log::{
     Damage, DamageCause, DamagedBlock, Extent, LogItem, LogOffset, LogReader, LogScanner,
-    LogWriter, RawRecord, RecordKind, StoredBlock, scan_segment_file,
+    LogWriter, RawRecord, RecordKind, ScannedItem, StoredBlock, scan_segment_file,
 };
 pub use options::StorageOptions;
 pub use replay_progress::ReplayProgress;

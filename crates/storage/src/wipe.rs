@@ -12,6 +12,7 @@ use crate::archive::Manifest;
 use crate::disk::Disk;
 use crate::error::IoContext;
 use crate::file::{self, DirectoryLock};
+use crate::file_id::LOG_DIRECTORY;
 use crate::layout::LogPart;
 use crate::log::{SegmentDirectory, read_end_file};
 use crate::tiers::Tiers;
@@ -76,11 +77,11 @@ pub fn find_ledger_id(directory: &Path) -> Result<Option<LedgerId>, StorageError
     Ok(None)
 }
 
-/// The segment files that a wipe of `directory` would erase, at any depth and with any prefix or suffix. Its
-/// node may be running or unable to start.
+/// The files that a wipe of `directory` would erase and that may have records: at any depth, every file in `log/`,
+/// and the others with `.segment` in their names. Its node may be running or unable to start.
 pub fn list_local_segments(directory: &Path) -> Result<Vec<PathBuf>, StorageError> {
     let mut directories = Vec::from(ERASED_DIRECTORIES.map(|name| directory.join(name)));
-    let mut segment_paths = Vec::new();
+    let (log_directory, mut segment_paths) = (directory.join(LOG_DIRECTORY), Vec::new());
     while let Some(directory) = directories.pop() {
         if !file::is_directory(&directory)? {
             continue;
@@ -92,7 +93,8 @@ pub fn list_local_segments(directory: &Path) -> Result<Vec<PathBuf>, StorageErro
         for path in paths {
             let Some(metadata) = file::find_metadata(&path)? else { continue };
             let name = path.file_name().unwrap_or_default().to_string_lossy();
-            if metadata.is_file() && name.contains(".segment") {
+            if metadata.is_file() && (path.starts_with(&log_directory) || name.contains(".segment"))
+            {
                 segment_paths.push(path);
             } else if metadata.is_dir() && !path.is_symlink() && name != "lost+found" {
                 directories.push(path);

@@ -25,7 +25,7 @@ use parking_lot::{Condvar, Mutex};
 use appender::Appender;
 pub(crate) use catalog::Catalog;
 pub(crate) use end_file::{RecordedEnd, read_end_file, write_end_file};
-pub use file_scan::scan_segment_file;
+pub use file_scan::{ScannedItem, scan_segment_file};
 use open_segments::OpenSegments;
 pub use reader::{Damage, DamageCause, LogItem, LogReader, LogScanner};
 pub use record::{Extent, LogOffset, RawRecord, RecordKind, StoredBlock};

@@ -12,7 +12,9 @@ use std::time::SystemTime;
 
 use anyhow::{Context, bail};
 use nuvale_node::read_carried_blocks;
-use nuvale_storage::{RecordKind, StoredBlock, list_local_segments, scan_segment_file};
+use nuvale_storage::{
+    RecordKind, ScannedItem, StoredBlock, list_local_segments, scan_segment_file,
+};
 use nuvale_types::encoding::decode;
 use nuvale_types::{Block, Certificate, Checkpoint, Epoch, EpochChain, Header};
 
@@ -35,6 +37,8 @@ struct SegmentSummary {
     tail_headers: Vec<Header>,
     /// Of each epoch after a recovery. A dropped epoch has the number of a later one, and other keys.
     first_blocks: BTreeMap<Epoch, Arc<Block>>,
+    /// Whether an unreadable page or a damaged record may have entries of an unproved tail.
+    may_hide_dropped_block: bool,
 }
 
 impl DroppedBlockCheck {
@@ -81,7 +85,7 @@ impl DroppedBlockCheck {
         let Some(Header { height, epoch, .. }) =
             dropped_header.or_else(|| self.find_unkept_header(epochs, &tail_headers))
         else {
-            return Ok(());
+            return self.check_unparsed_bytes();
         };
         bail!(
             "the log has block {height} of epoch {epoch}, which a recovery may have dropped, so it may be \
@@ -89,6 +93,16 @@ impl DroppedBlockCheck {
              the node with --restored",
             self.data_directory
         )
+    }
+
+    fn check_unparsed_bytes(&self) -> anyhow::Result<()> {
+        match self.summaries.iter().find(|(_, (_, summary))| summary.may_hide_dropped_block) {
+            None => Ok(()),
+            Some((path, _)) => bail!(
+                "cannot read the records of {path:?}, which may have entries that a recovery has dropped: \
+                 move the data directory elsewhere, keep it for the audit, and start the node with --restored"
+            ),
+        }
     }
 
     /// The first of `tail_headers` whose checkpoint no known ancestor of a recovery block has.
@@ -126,7 +140,14 @@ fn summarize_segment(
     first_epoch: Epoch,
 ) -> anyhow::Result<SegmentSummary> {
     let mut summary = SegmentSummary::default();
-    let is_scanned = scan_segment_file(path, |kind, body| {
+    // Another file, such as an archive of segments, may have its blocks in any order.
+    let is_ordered = path.extension().is_some_and(|it| it == "segment");
+    let (mut previous_header, mut has_unparsed_bytes) = (None, false);
+    let is_scanned = scan_segment_file(path, |item| {
+        let ScannedItem::Record(kind, body) = item else {
+            has_unparsed_bytes = true;
+            return;
+        };
         if kind == RecordKind::Certificate
             && let Ok(certificate) = decode::<Certificate>(&body)
             && let Ok(committee) = epochs.get_committee(certificate.header.epoch)
@@ -137,18 +158,35 @@ fn summarize_segment(
             && let Ok(StoredBlock { block, .. }) = StoredBlock::decode(body)
         {
             summary.record_header(epochs, &block.header);
+            if is_ordered && !block.header.is_recovery() {
+                summary.may_hide_dropped_block |= std::mem::take(&mut has_unparsed_bytes)
+                    && may_have_tail_between(epochs, previous_header, Some(block.header));
+                previous_header = Some(block.header);
+            }
             if block.header.epoch > first_epoch && !block.header.is_recovery() {
                 summary.first_blocks.entry(block.header.epoch).or_insert(block);
             }
         }
     })?;
-    let has_unproved_tail = epochs.proofs().iter().any(|proof| proof.has_unproved_tail());
-    anyhow::ensure!(
-        is_scanned || !has_unproved_tail,
-        "cannot read the records of {path:?}, which may have entries that a recovery has dropped: move the \
-         data directory elsewhere, keep it for the audit, and start the node with --restored"
-    );
+    summary.may_hide_dropped_block |= has_unparsed_bytes
+        && may_have_tail_between(epochs, previous_header, None)
+        || !is_scanned && may_have_tail_between(epochs, None, None);
     Ok(summary)
+}
+
+/// Whether a log may have an acknowledged block of an unproved tail between the blocks `previous` and `next`.
+/// `None` is an end of the file. [`DroppedBlockCheck::check_blocks`] verifies that `previous` is of no dropped epoch.
+fn may_have_tail_between(
+    epochs: &EpochChain,
+    previous: Option<Header>,
+    next: Option<Header>,
+) -> bool {
+    let proofs = epochs.proofs().iter().filter(|proof| proof.has_unproved_tail());
+    proofs.map(|proof| &proof.certificate.header).any(|end| {
+        let tail_start = (end.epoch, end.get_certified_size());
+        previous.is_none_or(|it| it.epoch <= end.epoch)
+            && next.is_none_or(|it| (it.epoch, it.checkpoint.size) >= tail_start)
+    })
 }
 
 impl SegmentSummary {

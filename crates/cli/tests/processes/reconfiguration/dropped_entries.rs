@@ -1,6 +1,7 @@
 //! J5: `nuvale wipe` keeps a log with entries that a recovery has dropped.
 
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use nuvale_storage::{LogItem, LogOffset, LogReader};
@@ -135,4 +136,66 @@ async fn a_segment_whose_reads_all_fail_is_not_wiped() {
         .expect_error(1, "cannot read the records of")
         .await;
     assert!(get_segment_path(&cluster, RETURNING_ID).exists());
+}
+
+/// The byte range of the last record in the first segment of `node_id` that has `payload`.
+fn find_record_range(cluster: &TestCluster, node_id: NodeId, payload: &str) -> Range<usize> {
+    let log = LogReader::open(&cluster.get_state_path(node_id, StatePart::Data)).unwrap();
+    let extents = log.scan(LogOffset::START).filter_map(|item| match item.unwrap() {
+        LogItem::Record(record) => {
+            memchr::memmem::find(&record.body, payload.as_bytes()).map(|_| record.extent)
+        }
+        _ => None,
+    });
+    let extent = extents.last().unwrap();
+    extent.offset.byte as usize..extent.get_end().byte as usize
+}
+
+async fn assert_file_is_unreadable(cluster: &TestCluster, path: &Path) {
+    let key_file = cluster.resolve_path("operators/0.key");
+    let wipe = invoke_wipe(cluster, RETURNING_ID, "60s").with_path("--key", key_file);
+    wipe.expect_error(1, "cannot read the records of").await;
+    assert!(path.exists());
+}
+
+#[tokio::test]
+async fn a_log_whose_only_dropped_block_is_damaged_is_not_wiped() {
+    let cluster = recover_with_dropped_entry(false).await;
+    let (path, range) = (
+        get_segment_path(&cluster, RETURNING_ID),
+        find_record_range(&cluster, RETURNING_ID, DROPPED_PAYLOAD),
+    );
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[range.end..].fill(0);
+    bytes[range.start + 20] ^= 1;
+    fs::write(&path, &bytes).unwrap();
+    assert_file_is_unreadable(&cluster, &path).await;
+}
+
+#[tokio::test]
+async fn damage_after_a_block_of_the_new_epoch_prevents_no_wipe() {
+    let mut cluster = recover_with_dropped_entry(false).await;
+    cluster.append_lines(2, "first of the new epoch").await;
+    cluster.append_lines(3, "second of the new epoch").await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster.stop_nodes(&[SURVIVOR_ID]).await.unwrap();
+    let path = get_segment_path(&cluster, SURVIVOR_ID);
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[find_record_range(&cluster, SURVIVOR_ID, "second of the new epoch").start + 20] ^= 1;
+    fs::write(&path, &bytes).unwrap();
+    invoke_wipe(&cluster, SURVIVOR_ID, "60s").run().await.expect_exit_code(0);
+    assert!(!path.exists());
+}
+
+#[tokio::test]
+async fn a_file_with_any_name_in_the_log_directory_is_compared() {
+    let cluster = recover_with_dropped_entry(false).await;
+    let path = get_segment_path(&cluster, RETURNING_ID);
+    let (archive_path, bytes) = (path.with_file_name("backup.tar"), fs::read(&path).unwrap());
+    fs::remove_file(&path).unwrap();
+    fs::write(&archive_path, [&[b'x'; 512][..], &bytes].concat()).unwrap();
+    assert_file_is_kept(&cluster, &archive_path).await;
+
+    fs::write(&archive_path, Vec::from_iter(bytes.iter().map(|byte| byte | 0x80))).unwrap();
+    assert_file_is_unreadable(&cluster, &archive_path).await;
 }
