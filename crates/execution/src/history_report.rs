@@ -15,6 +15,9 @@ pub struct HistoryReport {
     pub missing_blocks: Vec<Range<BlockKey>>,
     /// The blocks next to those ranges, and the committed tip.
     pub boundaries: Vec<Boundary>,
+    /// Whether the node has assumed that some blocks are intact without a read. A report's tag encodes it.
+    #[borsh(skip)]
+    pub has_unread_blocks: bool,
 }
 
 /// A committed block at which a lost range may start or end.

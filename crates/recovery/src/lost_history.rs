@@ -32,6 +32,33 @@ pub(crate) fn find_lost_history(
     build_loss(survivors, epochs, gaps, end, max_false_count)
 }
 
+/// J5: a survivor that `next` removes may have the only intact copy of each block that it holds and that no
+/// remaining node has read. `header` is the plan's.
+pub(crate) fn check_removed_copies(
+    survivors: &Survivors<'_>,
+    (next, lagging_ids): (&Configuration, &[NodeId]),
+    header: &Header,
+) -> Result<(), Refusal> {
+    let end = (header.epoch, header.height);
+    let (remaining, removed): (Vec<_>, Vec<_>) = (survivors.reports.values().map(|it| &it.value))
+        .partition(|report| next.iter_all_nodes().any(|node| node.id == report.node_id));
+    let list_report_gaps =
+        |it: &SurvivorReport| list_gaps(it, lagging_ids.contains(&it.node_id).then_some(end));
+    let (unverified, verified): (Vec<_>, Vec<_>) =
+        remaining.into_iter().partition(|report| report.missing_history.has_unread_blocks);
+    let bounds = (Epoch(0), Height(1))..end;
+    let unread_blocks = find_common_gaps(&bounds, verified.into_iter().map(list_report_gaps));
+    // A block that no remaining node claims is a loss, which the operators accept or not.
+    let holds_unread_block = |report: &&SurvivorReport| {
+        unverified.iter().any(|claimant| {
+            let gaps = [list_report_gaps(report), list_report_gaps(claimant)].concat();
+            find_common_gaps(&bounds, [unread_blocks.clone(), gaps]) != unread_blocks
+        })
+    };
+    let holder = removed.into_iter().find(holds_unread_block);
+    holder.map_or(Ok(()), |report| Err(Refusal::UnreadHistory(report.node_id)))
+}
+
 /// The unsigned loss of the blocks that none of `reports` has, for a ledger that continues in its epoch.
 /// Also returns the epochs up to that one.
 ///

@@ -7,7 +7,7 @@ use nuvale_types::{
 };
 
 use crate::keys::{check_dropped_keys, check_promoted_counters, check_retired_keys};
-use crate::lost_history::{describe_loss, find_lost_history};
+use crate::lost_history::{check_removed_copies, describe_loss, find_lost_history};
 use crate::revocations::check_revocations;
 use crate::survivors::Survivors;
 use crate::{
@@ -145,6 +145,10 @@ pub fn plan_recovery(
         check_chain_holders(&survivors, &next, lagging_ids)?;
         let (epochs, max_false_count) = (chain.epochs(), spare_report_count.unwrap_or(0));
         let holders = (&next, &lagging_ids[..]);
+        // A plan cannot edit a pending change, whose submission has verified the remaining copies.
+        if next_step == NextStep::StartNodes {
+            check_removed_copies(&survivors, holders, &recovery.header)?;
+        }
         loss = find_lost_history(&survivors, epochs, holders, &recovery.header, max_false_count)?;
         if let Some(description) = loss.as_ref().map(describe_loss) {
             if !options.accepts_lost_history {

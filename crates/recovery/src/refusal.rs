@@ -73,6 +73,12 @@ pub enum Refusal {
          archive was skipped or unreachable, or pass --accept-lost-history"
     )]
     LostHistory(String),
+    #[error(
+        "the plan removes node {0}, whose history no remaining node has read, so it may have the only \
+         intact copy; keep it as a standby node with --demote, and remove it once appends have resumed, \
+         or export the remaining nodes with --verify-history"
+    )]
+    UnreadHistory(NodeId),
     #[error("leave out the report {name:?}, which has an invalid boundary of its missing history")]
     InvalidBoundary { name: String, source: VerifyError },
     #[error(transparent)]

@@ -17,6 +17,8 @@ const MISSING_POSITIONS_TAG: u8 = 3;
 const MISSING_BLOCKS_TAG: u8 = 4;
 /// Precedes a [`HistoryReport`]. A report of an earlier release may start with its `ReportKind` instead.
 const HISTORY_TAG: u8 = 6;
+/// Replaces [`HISTORY_TAG`] if the export has read every block that the report does not list as missing.
+const VERIFIED_HISTORY_TAG: u8 = 8;
 /// Precedes all of those if the node's machine knows epochs that its log has not reached.
 const LATER_PROOFS_TAG: u8 = 5;
 /// Precedes everything if the node's counter has a lock.
@@ -63,13 +65,19 @@ impl Content {
 
 /// Advances `bytes` to the [`ReportFile`].
 fn decode_missing_history(bytes: &mut &[u8]) -> Result<HistoryReport, VerifyError> {
-    let [tag @ (MISSING_POSITIONS_TAG | MISSING_BLOCKS_TAG | HISTORY_TAG), tail @ ..] = *bytes
+    let [
+        tag @ (MISSING_POSITIONS_TAG | MISSING_BLOCKS_TAG | HISTORY_TAG | VERIFIED_HISTORY_TAG),
+        tail @ ..,
+    ] = *bytes
     else {
-        return Ok(HistoryReport::default());
+        return Ok(HistoryReport { has_unread_blocks: true, ..Default::default() });
     };
     *bytes = tail;
-    if *tag == HISTORY_TAG {
-        return decode_prefix(bytes);
+    if let HISTORY_TAG | VERIFIED_HISTORY_TAG = *tag {
+        return Ok(HistoryReport {
+            has_unread_blocks: *tag == HISTORY_TAG,
+            ..decode_prefix(bytes)?
+        });
     }
     decode_prefix::<Vec<Range<u64>>>(bytes)?;
     let missing_blocks = match *tag {
@@ -77,7 +85,7 @@ fn decode_missing_history(bytes: &mut &[u8]) -> Result<HistoryReport, VerifyErro
         // Any block may have those positions.
         _ => Vec::from_iter(Some((Epoch(0), Height(1))..(Epoch(u64::MAX), Height(0)))),
     };
-    Ok(HistoryReport { missing_blocks, boundaries: Vec::new() })
+    Ok(HistoryReport { missing_blocks, boundaries: Vec::new(), has_unread_blocks: true })
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -125,7 +133,9 @@ impl SurvivorReport {
         if !self.later_proofs.is_empty() {
             encode_into(&mut bytes, &(LATER_PROOFS_TAG, &self.later_proofs));
         }
-        encode_into(&mut bytes, &(HISTORY_TAG, &self.missing_history));
+        let has_unread_blocks = self.missing_history.has_unread_blocks;
+        let tag = if has_unread_blocks { HISTORY_TAG } else { VERIFIED_HISTORY_TAG };
+        encode_into(&mut bytes, &(tag, &self.missing_history));
         let signature = host_key.sign(&content.encode_signed_bytes(&bytes));
         encode_into(&mut bytes, &ReportFile { content, host_key: self.host_key, signature });
         bytes

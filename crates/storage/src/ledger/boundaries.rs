@@ -30,7 +30,7 @@ impl Ledger {
             true => self.build_boundary(state.committee().epoch(), state.tip()),
             false => self.build_resume(&JoinSnapshot::from_state(state.clone())),
         });
-        HistoryReport { missing_blocks, boundaries }
+        HistoryReport { missing_blocks, boundaries, has_unread_blocks: false }
     }
 
     /// The parent of `first_missing`. Only a certificate can end an epoch, so the result precedes the block

@@ -52,6 +52,11 @@ impl Ledger {
         Holdings::new(ranges, &self.get_lost_ranges())
     }
 
+    /// Whether [`Ledger::scan_holdings`] takes any block to be intact without a read.
+    pub fn exceeds_scanned_tail(&self, mut scan: HistoryScan<'_>) -> bool {
+        self.iter_stores().any(|store| store.take_tail(&mut scan) > LogOffset::START)
+    }
+
     /// Of the blocks in `rows`.
     pub(super) fn get_block_keys(&self, rows: Range<u64>) -> Range<BlockKey> {
         if rows.is_empty() {

@@ -152,7 +152,8 @@ fn scan_history(
             format_ranges(&positions)
         ));
     }
-    ledger.build_history_report(&holdings, state)
+    let has_unread_blocks = ledger.exceeds_scanned_tail(scan);
+    HistoryReport { has_unread_blocks, ..ledger.build_history_report(&holdings, state) }
 }
 
 /// R2, R5: a restored or damaged log may lack blocks that the node has voted for, whatever its counter says.

@@ -9,14 +9,15 @@ use std::time::Duration;
 use nuvale_client::NodeStatus;
 use nuvale_storage::{LogItem, LogReader, RecordKind};
 use nuvale_testkit::local_cluster::StatePart;
-use nuvale_types::NodeId;
+use nuvale_types::{NodeId, generate_random_bytes};
 
 use super::disaster::{format_export, install_plan};
 use super::lost_history::{
     assert_selection_by_time, declare_loss, restore_lost_log, wait_for_complete_copies,
     wait_for_status, write_index_snapshot,
 };
-use crate::support::{TestCluster, decode_payload, wait_until};
+use super::lost_state::{check_export, invoke_export};
+use crate::support::{TIMEOUT, TestCluster, decode_payload, wait_until};
 use crate::wipe::invoke_wipe;
 
 const DAMAGED_PAYLOAD: &str = "damaged on both survivors";
@@ -423,4 +424,46 @@ async fn a_stream_whose_last_entry_is_damaged_and_lost_takes_appends() {
     wait_for_status(&cluster, NodeId(0), |status| status.lost_entry_count == 1).await;
     let append = cluster.invoke_as_member(1, "append --node 0 --timeout 60s -");
     assert_eq!(append.with_input("after the loss").read_json().await[0]["sequence"], 1);
+}
+
+#[tokio::test]
+async fn a_plan_removes_no_survivor_whose_history_the_remaining_nodes_have_not_read() {
+    let mut cluster = start_with_entries(&[DAMAGED_PAYLOAD]).await;
+    // Over 64 MiB after compression, so that the export does not read the first block.
+    for _ in 0..10 {
+        let mut lines = vec![0; 9_000_000];
+        lines.chunks_mut(200).for_each(|it| it.copy_from_slice(&generate_random_bytes::<200>()));
+        lines.iter_mut().for_each(|byte| *byte = b'!' + *byte % 90);
+        lines.chunks_mut(60_000).for_each(|line| line[line.len() - 1] = b'\n');
+        let append = cluster.invoke_as_member(0, "append --timeout 60s --lines -");
+        append.with_input(lines).run().await.expect_exit_code(0);
+    }
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster.stop_nodes(&[0, 1, 2, 3].map(NodeId)).await.unwrap();
+    let data_directory = cluster.get_state_path(NodeId(0), StatePart::Data);
+    write_index_snapshot(&cluster, NodeId(0));
+    let file = File::options().write(true).open(data_directory.join("log/0000000000.segment"));
+    let (file, ranges) = (file.unwrap(), list_block_ranges(&data_directory, DAMAGED_PAYLOAD));
+    for range in ranges {
+        file.write_all_at(&vec![0xff; range.len()], range.start as u64).unwrap();
+    }
+    for node_id in [0, 1].map(NodeId) {
+        check_export(invoke_export(&cluster, node_id, ""), None).await;
+    }
+    let edits = cluster.generate_nodes(&[4, 5, 6]).await + " --replace 2=4 --replace 3=5";
+    let invoke_plan = |edit: &str| {
+        let command = format!("recovery plan --output plan.json {edits} {edit} 0.report 1.report");
+        cluster.invoke_as_operator(&command)
+    };
+    let message = "the plan removes node 1, whose history no remaining node has read";
+    invoke_plan("--replace 1=6").expect_error(1, message).await;
+    invoke_plan("--replace 1=6 --accept-lost-history").expect_error(1, message).await;
+    invoke_plan("--promote 6 --demote 1").run().await.expect_exit_code(0);
+    fs::remove_file(cluster.resolve_path("plan.json")).unwrap();
+
+    for node_id in [0, 1].map(NodeId) {
+        check_export(invoke_export(&cluster, node_id, "--verify-history"), None).await;
+    }
+    invoke_plan("--replace 1=6").expect_error(1, "no remaining node holds positions 0 to").await;
+    invoke_plan("--replace 0=6").run().await.expect_exit_code(0);
 }
