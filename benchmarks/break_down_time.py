@@ -78,12 +78,13 @@ class Breakdown:
             self.rates[host].append(
                 machine.compute_rates(start_s, end_s) | {"paused": paused_fraction}
             )
-        offsets_ms = {it.host: it.offset_ms for it in [*traces.nodes.values(), *traces.generators]}
+        host_traces = {it.host: it for it in [*traces.nodes.values(), *traces.generators]}
         for steps in select_range(entries, 0.99, 1):
             step = max(steps, key=Step.get_duration_ms)
             states = []
             for host in step.hosts:
-                interval_s = [(it + offsets_ms[host]) / 1000 for it in (step.start_ms, step.end_ms)]
+                offset_ms = host_traces[host].get_offset_ms(step.start_ms)
+                interval_s = [(it + offset_ms) / 1000 for it in (step.start_ms, step.end_ms)]
                 paused_ms = 1000 * machines[host].compute_paused_s(*interval_s)
                 states.append(
                     (

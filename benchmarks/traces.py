@@ -15,8 +15,8 @@ class Trace:
 
     def __init__(self, path: Path, host: str) -> None:
         self.host = host
-        # How far this machine's clock is ahead of the first node's.
-        self.offset_ms = 0.0
+        # A time in ms, and how far this machine's clock is then ahead of the first node's.
+        self.offsets_ms: list[tuple[float, float]] = []
         self.events: dict[str, dict[int, list[Event]]] = defaultdict(lambda: defaultdict(list))
         # For each step, and for each sender of its messages: the rising subjects, and their times.
         self.series: dict[tuple[str, int | None], tuple[list[int], list[float]]] = {}
@@ -33,8 +33,18 @@ class Trace:
             subjects.append(subject)
             times_ms.append(event[0])
 
+    def get_offset_ms(self, time_ms: float) -> float:
+        """Interpolates `offsets_ms`, because clocks drift apart by up to 2 ms per minute."""
+        if len(self.offsets_ms) < 2:
+            return sum(offset_ms for _, offset_ms in self.offsets_ms)
+        (start_ms, first_ms), (end_ms, last_ms) = self.offsets_ms
+        return first_ms + (last_ms - first_ms) * (time_ms - start_ms) / (end_ms - start_ms)
+
+    def align_time(self, time_ms: float) -> float:
+        return time_ms - self.get_offset_ms(time_ms)
+
     def list_events(self, step: str, subject: int) -> list[Event]:
-        return [(it - self.offset_ms, value) for it, value in self.events[step].get(subject, [])]
+        return [(self.align_time(it), value) for it, value in self.events[step].get(subject, [])]
 
     def get_event(self, step: str, subject: int) -> Event:
         """Raises `IndexError` if there is none."""
@@ -43,12 +53,12 @@ class Trace:
     def get_covering_time(self, step: str, subject: int, sender: int | None = None) -> float:
         """The time of the first event with at least `subject`. Raises `LookupError` without one."""
         subjects, times_ms = self.series[step, sender]
-        return times_ms[bisect_left(subjects, subject)] - self.offset_ms
+        return self.align_time(times_ms[bisect_left(subjects, subject)])
 
     def get_reply_time(self, call_id: int, height: int) -> float:
-        """When the call's first reply that covers `height` was sent. Raises `IndexError` if none."""
+        """When the first reply that covers `height` was sent. Raises `IndexError` if none."""
         replies = self.events["reply_sent"].get(call_id, [])
-        return replies[bisect_left(replies, height, key=lambda it: it[1])][0] - self.offset_ms
+        return self.align_time(replies[bisect_left(replies, height, key=lambda it: it[1])][0])
 
     def has_locks(self) -> bool:
         return bool(self.events["echo_received"] or self.events["lock_received"])
@@ -64,6 +74,10 @@ class Trace:
             (self.get_covering_time(step, height, sender), own_id if sender is None else sender)
             for step, sender in covering
         )
+
+
+# A message's sender and recipient, and the times in ms of its sending and arrival on their clocks.
+Delay = tuple[Trace, Trace, float, float]
 
 
 @dataclass
@@ -88,38 +102,40 @@ class RunTraces:
         }
         # Half of the least round trip, between the hosts of two processes.
         self.least_hops_ms: dict[tuple[str, str], float] = {}
-        self.align_clocks()
+        delays = sorted(self.iter_delays(), key=lambda it: it[2])
+        window_length = len(delays) // 8
+        self.align_clocks(delays[:window_length])
+        self.align_clocks(delays[-window_length:])
 
-    def iter_delays(self) -> Iterator[tuple[Trace, Trace, float]]:
-        """The sender, the recipient and the apparent delay of each message."""
+    def iter_delays(self) -> Iterator[Delay]:
         for recipient in self.nodes.values():
             for kind in "proposal", "vote":
                 for height, events in recipient.events[f"{kind}_received"].items():
                     time_ms, sender_id = events[0]
                     if sent := self.nodes[sender_id].events[f"{kind}_sent"].get(height):
-                        yield self.nodes[sender_id], recipient, time_ms - sent[0][0]
+                        yield self.nodes[sender_id], recipient, sent[0][0], time_ms
         for generator in self.generators:
             for entry, ((read_ms, node_id), *_) in generator.events["response_read"].items():
                 node, sends = self.nodes[node_id], generator.events["request_sent"][entry]
                 ordered = node.events["ordered"].get(entry)
                 if len(sends) == 1 and ordered and len(node.events["request_read"][entry]) == 1:
-                    yield generator, node, node.events["request_read"][entry][0][0] - sends[0][0]
+                    yield generator, node, sends[0][0], node.events["request_read"][entry][0][0]
                     if indexed := node.events["indexed"].get(ordered[0][1]):
-                        yield node, generator, read_ms - indexed[0][0]
+                        yield node, generator, indexed[0][0], read_ms
 
-    def align_clocks(self) -> None:
+    def align_clocks(self, delays: list[Delay]) -> None:
         """Assumes that the least delay between two machines is the same in both directions."""
         delays_ms: dict[tuple[Trace, Trace], float] = defaultdict(lambda: float("inf"))
-        for sender, recipient, delay_ms in self.iter_delays():
-            delays_ms[sender, recipient] = min(delays_ms[sender, recipient], delay_ms)
+        for sender, recipient, sent_ms, received_ms in delays:
+            delays_ms[sender, recipient] = min(delays_ms[sender, recipient], received_ms - sent_ms)
         pairs = [(first, second) for first, second in delays_ms if (second, first) in delays_ms]
         hops_ms = {pair: (delays_ms[pair] + delays_ms[pair[::-1]]) / 2 for pair in pairs}
         self.least_hops_ms = {(a.host, b.host): hop_ms for (a, b), hop_ms in hops_ms.items()}
-        aligned = {next(iter(self.nodes.values()))}
+        aligned = {next(iter(self.nodes.values())): 0.0}
         while frontier := [it for it in pairs if it[0] in aligned and it[1] not in aligned]:
             known, other = pair = min(frontier, key=hops_ms.__getitem__)
-            other.offset_ms = known.offset_ms + delays_ms[pair] - hops_ms[pair]
-            aligned.add(other)
+            aligned[other] = aligned[known] + delays_ms[pair] - hops_ms[pair]
+            other.offsets_ms.append(((delays[0][2] + delays[-1][2]) / 2, aligned[other]))
 
     def get_proposal_time(self, node_id: int, height: int) -> float:
         step = "proposal_sent" if self.leader_ids[height] == node_id else "proposal_received"
