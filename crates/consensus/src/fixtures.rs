@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use nuvale_execution::fixtures::ChainBuilder;
 use nuvale_types::fixtures::{
-    build_committee, derive_enclave_key, derive_host_key, sign_submission,
+    build_committee, build_keyed_committee, derive_enclave_key, derive_host_key,
+    sign_keyed_submission, sign_submission,
 };
 use nuvale_types::{
-    Batch, BatchHeader, ControlRecord, Digest, Epoch, MemberId, NodeId, RejoinRecord, StreamHead,
-    StreamId, StreamKey, Submission,
+    Batch, BatchHeader, Committee, ControlRecord, Digest, Epoch, KeyedStreams, MemberId, NodeId,
+    RejoinRecord, StreamHead, StreamId, StreamKey, Submission,
 };
 
 use crate::core::Chain;
@@ -63,6 +64,29 @@ pub fn sign_stream<const COUNT: usize>(
         head = submission.get_next_head();
         submission
     })
+}
+
+/// Of member 0, with the read size 0. `index` selects the keyed stream.
+pub fn sign_keyed_chain<const COUNT: usize>(
+    committee: &Committee,
+    index: u32,
+    keys: [&str; COUNT],
+) -> [Submission; COUNT] {
+    let stream_id = KeyedStreams::DEFAULT.get_stream_id(index);
+    let (stream, mut head) = (StreamKey { member_id: MemberId(0), stream_id }, StreamHead::EMPTY);
+    keys.map(|key| {
+        let submission = sign_keyed_submission(committee, stream, head, 0, &[key]);
+        head = submission.get_next_head();
+        submission
+    })
+}
+
+/// A chain of format version 3 that has committed the key `used`.
+pub fn build_keyed_chain() -> Chain {
+    let mut builder = ChainBuilder::new(build_keyed_committee(7, 1, 8));
+    let submissions = sign_keyed_chain(builder.state.committee(), 99, ["used"]);
+    let commit = builder.commit_batches(vec![build_batch(NodeId(0), 0, &submissions)]);
+    Chain::new(builder.state, vec![commit.blocks[0].full_block.block.clone()])
 }
 
 pub fn build_batch(origin: NodeId, nonce: u64, submissions: &[Submission]) -> Arc<Batch> {

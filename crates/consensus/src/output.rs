@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use nuvale_enclave::Request;
 use nuvale_execution::{Commit, LogRecord};
+use nuvale_flow::DiscardedBatch;
 use nuvale_flow::peer::Roles;
 use nuvale_types::{Batch, Epoch, EpochChain, NodeId, VerifiedEvidence};
 
@@ -32,7 +33,7 @@ pub enum Output {
     SendBatch(Recipients, Arc<Batch>),
     /// This node's batch will not be proposed. Its submissions need another batch, and its bytes no
     /// longer count against the node's credit.
-    DiscardBatch(Arc<Batch>),
+    DiscardBatch(DiscardedBatch),
     /// For the routes of batches, and for the append stage.
     SetRoles(Arc<Roles>),
     /// Append to the log, and report progress with `Input::LogDurable`.

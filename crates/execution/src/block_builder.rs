@@ -13,7 +13,7 @@ use crate::{
 
 /// S2: how many bytes of skipped submissions a batch may have per appended byte. It bounds what a
 /// faulty node can make the others log, and admits a batch in which every submission was sent twice.
-const MAX_SKIPPED_BYTES_PER_APPENDED_BYTE: usize = 3;
+pub const MAX_SKIPPED_BYTES_PER_APPENDED_BYTE: usize = 3;
 
 /// What executing one batch does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -33,6 +33,15 @@ impl BatchEffect {
             && (self.appended_bytes > 0 || self.has_control_record)
             && self.skipped_bytes <= MAX_SKIPPED_BYTES_PER_APPENDED_BYTE * self.appended_bytes
     }
+}
+
+/// Which submissions of one batch are skipped, and why. The indexes are in ascending order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct BatchSkips {
+    /// Those that continue their streams, and that the [`SkipRule`] skips.
+    pub key_indexes: Vec<usize>,
+    /// Those that start beyond their streams' heads.
+    pub gap_indexes: Vec<usize>,
 }
 
 /// What decides whether a keyed submission that continues its stream is skipped.
@@ -55,8 +64,6 @@ pub struct BlockBuilder<'chain> {
     window_start: u64,
     /// Of the block's batches so far.
     submission_count: usize,
-    /// The indexes in the last batch of the submissions that `skip_rule` has skipped.
-    last_skips: Vec<usize>,
 }
 
 impl CommittedState {
@@ -95,7 +102,6 @@ impl CommittedState {
             skip_rule,
             window_start,
             submission_count: 0,
-            last_skips: Vec::new(),
         }
     }
 
@@ -127,14 +133,18 @@ impl CommittedState {
     ) -> Execution {
         let mut builder = self.start_block(ancestors, skip_rule);
         for batch in batches {
-            builder.try_add_batch(batch, |_| true);
+            builder.try_add_batch(batch, |_, _| true);
         }
         builder.finish()
     }
 
     /// The effect that `batch` would have as the next one after the committed tip.
-    pub fn measure_batch(&self, batch: &Batch, skip_rule: SkipRule<'_>) -> BatchEffect {
-        self.start_block(&[], skip_rule).try_add_batch(batch, |_| false)
+    pub fn measure_batch(
+        &self,
+        batch: &Batch,
+        skip_rule: SkipRule<'_>,
+    ) -> (BatchEffect, BatchSkips) {
+        self.start_block(&[], skip_rule).advance_heads(batch)
     }
 }
 
@@ -149,11 +159,11 @@ impl<'chain> BlockBuilder<'chain> {
     pub fn try_add_batch(
         &mut self,
         batch: &Batch,
-        is_accepted: impl FnOnce(&BatchEffect) -> bool,
+        is_accepted: impl FnOnce(&BatchEffect, &BatchSkips) -> bool,
     ) -> BatchEffect {
         let first_index = self.execution.appended.len();
-        let effect = self.advance_heads(batch);
-        if !is_accepted(&effect) {
+        let (effect, skips) = self.advance_heads(batch);
+        if !is_accepted(&effect, &skips) {
             while self.execution.appended.len() > first_index {
                 let appended = self.execution.appended.pop().expect("the length was checked");
                 let submission = &batch.submissions()[appended.submission_index];
@@ -162,7 +172,7 @@ impl<'chain> BlockBuilder<'chain> {
             }
             return effect;
         }
-        for index in &self.last_skips {
+        for index in skips.key_indexes {
             self.execution.skipped_submissions.insert(self.submission_count + index);
         }
         self.submission_count += batch.submissions().len();
@@ -201,15 +211,9 @@ impl<'chain> BlockBuilder<'chain> {
         self.skip_rule = SkipRule::Listed(&full_block.block.skipped_submissions);
         self.submission_count = 0;
         for batch in &full_block.batches {
-            self.try_add_batch(batch, |_| true);
+            self.try_add_batch(batch, |_, _| true);
         }
         self.execution.keys.end_block(self.execution.frontier.size());
-    }
-
-    /// The indexes of the submissions that I3 skips in the batch of the last [`Self::try_add_batch`], in
-    /// ascending order. That batch need not have been accepted.
-    pub fn get_last_skips(&self) -> &[usize] {
-        &self.last_skips
     }
 
     pub fn finish(mut self) -> Execution {
@@ -221,21 +225,21 @@ impl<'chain> BlockBuilder<'chain> {
     }
 
     /// Gives positions to the submissions that continue their streams.
-    fn advance_heads(&mut self, batch: &Batch) -> BatchEffect {
+    fn advance_heads(&mut self, batch: &Batch) -> (BatchEffect, BatchSkips) {
         let has_control_record = !self.is_sealed() && !batch.header().control_records.is_empty();
         let breaks_vote_rule = check_batch_vote_rules(self.state.epochs(), batch).is_err();
         let mut effect =
             BatchEffect { has_control_record, breaks_vote_rule, ..BatchEffect::default() };
         let mut size = self.execution.frontier.size();
-        self.last_skips.clear();
+        let mut skips = BatchSkips::default();
         self.execution.appended.reserve(batch.submissions().len());
         for (submission_index, submission) in batch.submissions().iter().enumerate() {
             let head = self.get_head(submission.stream());
-            if !self.is_sealed()
-                && submission.header().previous == head
-                && !self.try_skip_by_keys(submission, submission_index)
-                && self.try_advance_head(submission)
-            {
+            let is_next = !self.is_sealed() && submission.header().previous == head;
+            if is_next && self.is_skipped_by_keys(submission, submission_index) {
+                effect.skipped_bytes += submission.encoded().len();
+                skips.key_indexes.push(submission_index);
+            } else if is_next && self.try_advance_head(submission) {
                 let (batch_index, first_position) = (self.batch_count, Position(size));
                 self.execution.appended.push(AppendedSubmission {
                     batch_index,
@@ -247,21 +251,22 @@ impl<'chain> BlockBuilder<'chain> {
                 effect.appended_bytes += submission.encoded().len();
             } else {
                 effect.skipped_bytes += submission.encoded().len();
-                effect.has_gap |= submission.first_sequence() > head.next_sequence;
+                if submission.first_sequence() > head.next_sequence {
+                    effect.has_gap = true;
+                    skips.gap_indexes.push(submission_index);
+                }
             }
         }
-        effect
+        (effect, skips)
     }
 
     /// Whether `skip_rule` skips `submission`, which continues its stream and has `index` in its batch.
-    fn try_skip_by_keys(&mut self, submission: &Submission, index: usize) -> bool {
+    fn is_skipped_by_keys(&self, submission: &Submission, index: usize) -> bool {
         let Some(read_version) = submission.read_version() else { return false };
-        let is_skipped = match self.skip_rule {
+        match self.skip_rule {
             SkipRule::Listed(list) => list.contains(self.submission_count + index),
             SkipRule::Checked(table) => self.is_outdated(submission, read_version.size, table),
-        };
-        self.last_skips.extend(is_skipped.then_some(index));
-        is_skipped
+        }
     }
 
     /// I3: whether `submission` has expired or conflicts.

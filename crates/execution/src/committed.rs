@@ -82,7 +82,7 @@ impl StreamTable {
     }
 
     /// Removes the keyed streams of `committee` from the counts, unless that has been done.
-    fn exclude_keyed_streams(&mut self, committee: &Committee) {
+    pub fn exclude_keyed_streams(&mut self, committee: &Committee) {
         let (None, Some(keyed_streams)) = (self.keyed_streams, committee.find_keyed_streams())
         else {
             return;

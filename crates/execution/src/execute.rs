@@ -56,6 +56,14 @@ pub struct ExecutedBlock {
 }
 
 impl ExecutedBlock {
+    /// I4: the submissions in the block's skip list. None of them can be appended later.
+    pub fn iter_key_skips(&self) -> impl Iterator<Item = &Submission> {
+        let list = &self.execution.skipped_submissions;
+        let batches = if list.is_empty() { &[][..] } else { &self.full_block.batches };
+        let submissions = batches.iter().flat_map(|batch| batch.submissions()).enumerate();
+        submissions.filter(|(index, _)| list.contains(*index)).map(|(_, submission)| submission)
+    }
+
     /// The submissions that the block appends, each with its first position, in ledger order.
     pub fn iter_appended(&self) -> impl Iterator<Item = (Position, &Submission)> {
         self.execution.appended.iter().map(|appended| {

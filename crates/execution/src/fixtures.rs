@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use nuvale_types::fixtures::{
     build_certificate, collect_signatures, derive_operator_key, sign_configuration_record,
-    sign_statement, sign_submission,
+    sign_keyed_submission, sign_statement, sign_submission,
 };
 use nuvale_types::{
     Batch, BatchHeader, Block, BlockRef, Committee, ControlRecord, EpochChain, Header,
@@ -55,6 +55,17 @@ impl ChainBuilder {
             self.state.streams().get_head(stream),
             payloads,
         )
+    }
+
+    /// Like [`ChainBuilder::sign_next_submission`], with an entry for each of `keys`.
+    pub fn sign_next_keys(
+        &self,
+        stream: StreamKey,
+        read_size: u64,
+        keys: &[impl AsRef<str>],
+    ) -> Submission {
+        let head = self.state.streams().get_head(stream);
+        sign_keyed_submission(self.state.committee(), stream, head, read_size, keys)
     }
 
     pub fn build_batch(

@@ -20,7 +20,9 @@ mod stream_map;
 mod validate;
 
 pub use attachment::Attachment;
-pub use block_builder::{BatchEffect, BlockBuilder, SkipRule};
+pub use block_builder::{
+    BatchEffect, BatchSkips, BlockBuilder, MAX_SKIPPED_BYTES_PER_APPENDED_BYTE, SkipRule,
+};
 pub use close_state::CloseState;
 pub use committed::{Commit, CommittedState, StreamTable};
 pub use dropped_state::{BranchTip, have_conflicting_epochs};

@@ -151,8 +151,8 @@ fn a_refused_batch_leaves_no_trace_in_the_block() {
 
     let mut builder =
         chain.state.start_block(&[], nuvale_execution::SkipRule::Listed(SkipList::EMPTY));
-    assert_eq!(builder.try_add_batch(&refused, |_| false).skipped_bytes, 0);
-    assert_eq!(builder.try_add_batch(&kept, |_| true).skipped_bytes, 0);
+    assert_eq!(builder.try_add_batch(&refused, |_, _| false).skipped_bytes, 0);
+    assert_eq!(builder.try_add_batch(&kept, |_, _| true).skipped_bytes, 0);
     let (built, expected) = (builder.finish(), chain.state.execute(&[], &[kept], SkipList::EMPTY));
     assert_eq!((built.checkpoint, built.appended), (expected.checkpoint, expected.appended));
 }

@@ -29,7 +29,9 @@ mod writer;
 pub use average::MovingAverage;
 pub use backoff::Backoff;
 pub use health::{ClusterHealth, Failure};
-pub use ingress::{Answers, Ingress, MAX_ORIGIN_CREDIT_BYTES, Outcome, find_batch_time};
+pub use ingress::{
+    Answers, DiscardedBatch, Ingress, MAX_ORIGIN_CREDIT_BYTES, Outcome, find_batch_time,
+};
 pub use refusal::{Refusal, RefusalReason};
 pub use request::{Request, RequestAction, RequestError, RequestOptions, Target};
 pub use router::Router;

@@ -28,6 +28,9 @@ struct Arguments {
     /// Start at format version 1, and let configuration changes activate the latest one
     #[arg(long)]
     activation: bool,
+    /// Add keyed entries with conflicts, and generations of a few keys
+    #[arg(long)]
+    keys: bool,
 }
 
 fn main() -> ExitCode {
@@ -39,6 +42,7 @@ fn main() -> ExitCode {
         long_faults,
         reconfigurations,
         activation,
+        keys,
     } = Arguments::parse();
     // By default, each failure is logged when it happens, and the replicas log nothing.
     let filter = EnvFilter::try_from_default_env()
@@ -54,6 +58,7 @@ fn main() -> ExitCode {
     let seeds = first_seed..first_seed.saturating_add(seed_count);
     let summary = run_scenarios(seeds.clone(), |seed| {
         let scenario = Scenario::generate(nodes, seed);
+        let scenario = if keys { scenario.with_keys() } else { scenario };
         let scenario = if activation { scenario.with_activation() } else { scenario };
         let scenario = if joins { scenario.with_joins() } else { scenario };
         let scenario = if reconfigurations { scenario.with_reconfigurations() } else { scenario };

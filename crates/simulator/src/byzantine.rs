@@ -23,7 +23,8 @@ impl Simulation {
     pub fn fork_twin(&mut self, index: HostIndex) -> Result<HostIndex, Violation> {
         self.corrupt_host(index)?;
         let mut twin = self.hosts[index].clone();
-        if self.environment.scenario.faults.contains(&Fault::Behaviors) {
+        let faults = &self.environment.scenario.faults;
+        if faults.contains(&Fault::Behaviors) || faults.contains(&Fault::OmittedSkips) {
             // Behaviors hold inputs and outputs, and cannot be cloned. The twin starts from the disk.
             twin.cut_power(Duration::ZERO, &mut self.environment);
         }
@@ -70,6 +71,16 @@ impl Simulation {
             self.hosts[index].set_behaviors(names.join(","));
         }
         self.run_load(4)
+    }
+
+    /// I4. Some of these leaders also hide their votes in their reports.
+    pub(crate) fn start_omitting_skips(&mut self) -> Result<(), Violation> {
+        for index in self.corrupt_nodes()? {
+            let names =
+                self.environment.random.choose_from(["omit-skips", "omit-skips,hide-votes"]);
+            self.hosts[index].set_behaviors(names.into());
+        }
+        self.run_load(8)
     }
 
     /// S2: a forging host sometimes learns a new submission first, and sends the leader a batch that

@@ -29,7 +29,15 @@ impl Coverage {
 
     /// Records the branch of an honest replica that `output` shows.
     pub(crate) fn record_output(&mut self, output: &Output) {
+        if let Output::Commit(commit) = output
+            && commit.blocks.iter().any(|block| !block.execution.skipped_submissions.is_empty())
+        {
+            self.record_event("keys: a committed block lists a skip");
+        }
         let event = match output {
+            Output::DiscardBatch(discarded) if !discarded.key_skip_indexes.is_empty() => {
+                "keys: a discard for a conflict"
+            }
             Output::Commit(commit) if commit.ends_epoch() => "commit: ends an epoch",
             Output::Commit(commit) => {
                 return self.record_event(format!("commit: {:?}", commit.certificate.path()));

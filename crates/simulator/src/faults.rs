@@ -56,6 +56,8 @@ pub enum Fault {
     Behaviors,
     /// A Byzantine node sends one of two conflicting statements now, and the other after later faults.
     SplitConflict,
+    /// Byzantine leaders propose blocks whose skip lists omit a key conflict.
+    OmittedSkips,
 }
 
 impl Fault {
@@ -150,6 +152,9 @@ impl Simulation {
         for _ in 0..submission_count {
             self.submit_random_entries();
             self.send_temporary_member_batch();
+            if self.environment.scenario.generation_length.is_some() {
+                self.send_withheld_keys();
+            }
             let step_duration = self.get_step_duration();
             let interval = self.environment.random.draw_jitter(step_duration);
             self.run_for(interval)?;
@@ -196,6 +201,7 @@ impl Simulation {
             Fault::WrongFields => self.start_forging()?,
             Fault::Behaviors => self.start_behaviors()?,
             Fault::SplitConflict => self.start_split_conflicts()?,
+            Fault::OmittedSkips => self.start_omitting_skips()?,
         }
         Ok(())
     }

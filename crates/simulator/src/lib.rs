@@ -31,6 +31,7 @@ mod scenario;
 mod simulation;
 mod state_loss;
 pub mod timed;
+mod withheld_keys;
 
 pub use checker::Violation;
 pub use clients::Acknowledgement;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nuvale_consensus::{HeightWindows, VoteRouting};
 use nuvale_types::fixtures::build_configuration;
-use nuvale_types::{CommitRule, Committee, FormatVersion, Quorums};
+use nuvale_types::{CommitRule, Committee, FormatVersion, KeyedStreams, Quorums};
 
 use crate::Fault;
 use crate::random::Random;
@@ -32,6 +32,8 @@ pub enum Defect {
     SkipCounterFsync,
     /// A node counts as a complete copy while it fetches history.
     HealthIgnoresHistory,
+    /// A replica starts with an empty key window.
+    ForgetKeyWindow,
 }
 
 #[derive(Clone, Debug)]
@@ -56,6 +58,8 @@ pub struct Scenario {
     pub max_faulty_reduction: usize,
     /// Of epoch 0. If it is not the latest, any configuration change may activate that.
     pub format_version: FormatVersion,
+    /// I3. If it is set, the load has keyed entries too.
+    pub generation_length: Option<u32>,
 }
 
 impl Scenario {
@@ -78,6 +82,7 @@ impl Scenario {
             height_windows: HeightWindows::default(),
             max_faulty_reduction: 0,
             format_version: FormatVersion::LATEST,
+            generation_length: None,
         }
     }
 
@@ -150,6 +155,27 @@ impl Scenario {
         Self { format_version: FormatVersion::V1, ..self }
     }
 
+    /// Adds keyed entries with many conflicts, generations of a few keys, and the faults that concern them.
+    pub fn with_keys(mut self) -> Self {
+        self.faults.push(Fault::ConfigurationChange);
+        self.faults.extend((self.byzantine_count > 0).then_some(Fault::OmittedSkips));
+        let generation_length = Random::new(self.seed.rotate_left(8)).choose_from([1, 2, 4, 16]);
+        Self {
+            generation_length: Some(generation_length),
+            format_version: FormatVersion::V3,
+            ..self
+        }
+    }
+
+    /// For a configuration of format version 3 or later.
+    pub(crate) fn get_keyed_streams(&self) -> KeyedStreams {
+        let default = KeyedStreams::DEFAULT;
+        KeyedStreams {
+            generation_length: self.generation_length.unwrap_or(default.generation_length),
+            ..default
+        }
+    }
+
     /// The lowest `f` of any epoch.
     pub fn get_max_faulty(&self) -> usize {
         Quorums::get_highest_max_faulty(self.node_count.into()) - self.max_faulty_reduction
@@ -158,6 +184,9 @@ impl Scenario {
     pub(crate) fn build_genesis(&self) -> Committee {
         let mut configuration = build_configuration(self.node_count, MEMBER_COUNT);
         configuration.format_version = self.format_version;
+        if self.format_version.has_key_conflicts() {
+            configuration.keyed_streams = self.get_keyed_streams();
+        }
         // Every node verifies each operator's signature on a configuration record.
         configuration.operators.truncate(2);
         if self.defect == Some(Defect::EnclaveOnly) {

@@ -12,6 +12,7 @@ use crate::identity::Identity;
 use crate::network::Network;
 use crate::operators::Operators;
 use crate::reads::Reads;
+use crate::withheld_keys::WithheldKeys;
 use crate::{Acknowledgement, HostIndex, Packet, Scenario, Violation};
 
 /// A run beyond either limit fails as endless.
@@ -35,6 +36,7 @@ pub struct Simulation {
     pub(crate) clients: Clients,
     pub(crate) operators: Operators,
     pub(crate) reads: Reads,
+    pub(crate) withheld_keys: WithheldKeys,
     /// The packets that complete the conflicts of `Fault::SplitConflict`, each with its sender.
     pub(crate) withheld_packets: Vec<(HostIndex, Packet)>,
 }
@@ -56,6 +58,7 @@ impl Simulation {
             clients: Clients::default(),
             operators: Operators::default(),
             reads: Reads::default(),
+            withheld_keys: WithheldKeys::default(),
             withheld_packets: Vec::new(),
         }
     }

@@ -91,6 +91,20 @@ pub fn build_committee_with_version(
         .expect("the fixture is valid")
 }
 
+/// Of format version 3, with generations of `generation_length` keys.
+pub fn build_keyed_committee(
+    node_count: u16,
+    member_count: u32,
+    generation_length: u32,
+) -> Committee {
+    let configuration = Configuration {
+        format_version: FormatVersion::V3,
+        keyed_streams: KeyedStreams { generation_length, ..KeyedStreams::DEFAULT },
+        ..build_configuration(node_count, member_count)
+    };
+    Committee::from_genesis(configuration).expect("the fixture is valid")
+}
+
 pub fn sign_submission(
     committee: &Committee,
     stream: StreamKey,

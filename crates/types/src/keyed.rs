@@ -108,18 +108,23 @@ const MISSING_KEY: VerifyError =
     VerifyError::InvalidKeyedSubmission("an entry has no idempotency key");
 
 impl Submission {
-    /// I2.1 to I2.3, as far as decoding has not checked them.
-    pub(crate) fn check_key_rules(&self, committee: &Committee) -> Result<(), VerifyError> {
+    /// I2.1 to I2.3, as far as decoding has not checked them. It verifies no signature.
+    pub fn check_key_rules(&self, committee: &Committee) -> Result<(), VerifyError> {
         let has_key = |payload| {
             committee.parse_envelope(payload).is_some_and(|it| it.idempotency_key.is_some())
         };
         let is_on_keyed_stream = committee.is_keyed_stream(self.stream().stream_id);
         let Some(read_version) = self.read_version() else {
-            let needs_read_version = is_on_keyed_stream
-                || (self.has_envelope_prefix()
-                    && committee.format_version().has_key_conflicts()
-                    && self.iter_payloads().any(has_key));
-            return if needs_read_version { Err(VerifyError::WrongReadEpoch) } else { Ok(()) };
+            let needs_read_version = self.has_envelope_prefix()
+                && committee.format_version().has_key_conflicts()
+                && self.iter_payloads().any(has_key);
+            return match (needs_read_version, is_on_keyed_stream) {
+                (true, _) => Err(VerifyError::WrongReadEpoch),
+                (false, true) => Err(VerifyError::InvalidKeyedSubmission(
+                    "its stream ID is reserved for entries with idempotency keys",
+                )),
+                (false, false) => Ok(()),
+            };
         };
         let genesis = committee.genesis_block();
         if read_version.genesis_digest != genesis.digest {

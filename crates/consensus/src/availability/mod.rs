@@ -17,7 +17,8 @@ mod tests;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nuvale_execution::{BatchEffect, Commit};
+use nuvale_execution::{BatchEffect, BatchSkips, Commit};
+use nuvale_flow::DiscardedBatch;
 use nuvale_types::{Batch, Block, BlockId, Digest, NodeId, View};
 
 use self::batch_requests::BatchRequests;
@@ -160,7 +161,7 @@ impl Availability {
     fn pool_batch(&mut self, sender: NodeId, batch: Arc<Batch>, environment: &mut Environment) {
         let source = Source::new(sender, &batch, &self.config.committee);
         for evicted in self.pool.insert(source, batch, environment.now()) {
-            self.report_discard(evicted, &mut environment.outbox);
+            self.report_discard(evicted, Vec::new(), &mut environment.outbox);
         }
     }
 
@@ -180,7 +181,7 @@ impl Availability {
                 && let Some(batch) = self.pool.find_batch(digest)
                 && (is_proposing || !batch.submissions().is_empty())
                 && self.measurement_budget.try_charge(peer, batch, environment.now())
-                && chain.state().measure_batch(batch, chain.get_skip_rule()).is_useful()
+                && chain.state().measure_batch(batch, chain.get_skip_rule()).0.is_useful()
             {
                 self.pool_batch(peer, batch.clone(), environment);
             }
@@ -196,15 +197,23 @@ impl Availability {
         }
     }
 
-    fn discard_batch(&mut self, digest: &Digest, outbox: &mut Outbox) {
+    fn discard_batch(&mut self, digest: &Digest, skips: BatchSkips, outbox: &mut Outbox) {
         if let Some(pooled) = self.pool.remove(digest) {
-            self.report_discard(pooled, outbox);
+            self.report_discard(pooled, skips.key_indexes, outbox);
         }
     }
 
-    fn report_discard(&self, pooled: PooledBatch, outbox: &mut Outbox) {
+    fn report_discard(
+        &self,
+        pooled: PooledBatch,
+        key_skip_indexes: Vec<usize>,
+        outbox: &mut Outbox,
+    ) {
         if pooled.source == Source::from_origin(self.config.node_id) {
-            outbox.push(Output::DiscardBatch(pooled.batch));
+            outbox.push(Output::DiscardBatch(DiscardedBatch {
+                batch: pooled.batch,
+                key_skip_indexes,
+            }));
         }
     }
 
@@ -253,7 +262,7 @@ impl Availability {
         let is_own = source == Source::from_origin(self.config.node_id);
         loop {
             let oldest = self.pool.iter_source(source).next()?;
-            let (effect, digest) = (
+            let ((effect, skips), digest) = (
                 chain.state().measure_batch(&oldest.batch, chain.get_skip_rule()),
                 oldest.batch.digest(),
             );
@@ -266,7 +275,7 @@ impl Availability {
             }
             match !is_own && chain.is_batch_awaited(&digest) {
                 true => self.pool.retire_batches(&[Arc::clone(&oldest.batch)]),
-                false => self.discard_batch(&digest, &mut environment.outbox),
+                false => self.discard_batch(&digest, skips, &mut environment.outbox),
             }
         }
     }

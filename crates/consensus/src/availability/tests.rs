@@ -175,7 +175,7 @@ fn a_useless_batch_is_discarded_and_only_an_own_one_is_reported() {
 
     scan_after(TIMEOUT, &mut availability, &build_chain(&submissions), &mut environment);
     assert!(
-        matches!(&environment.take_outputs()[..], [Output::DiscardBatch(batch)] if *batch == own)
+        matches!(&environment.take_outputs()[..], [Output::DiscardBatch(it)] if it.batch == own)
     );
     assert_eq!(
         (availability.pool().uncommitted_bytes(), availability.find_oldest_offer_time()),
@@ -414,4 +414,14 @@ fn offers_of_a_useless_batch_exhaust_only_their_senders_budget() {
     assert!(!is_reopened(PEER, &flood, 0));
     assert!(is_reopened(NodeId(3), &[useful[1].digest()], 0));
     assert!(is_reopened(PEER, &[useful[0].digest()], 20));
+}
+
+#[test]
+fn a_discard_names_the_submissions_whose_keys_conflict() {
+    let ((mut availability, mut environment), chain) = (start_node(), build_keyed_chain());
+    let submissions = sign_keyed_chain(chain.state().committee(), 0, ["used", "a"]);
+    availability.handle_batch(NODE_ID, &build_batch(NODE_ID, 0, &submissions), &mut environment);
+    scan_after(TIMEOUT, &mut availability, &chain, &mut environment);
+    let outputs = environment.take_outputs();
+    assert!(matches!(&outputs[..], [Output::DiscardBatch(it)] if it.key_skip_indexes == [0]));
 }

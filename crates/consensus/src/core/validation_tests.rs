@@ -5,16 +5,17 @@ use std::sync::Arc;
 use nuvale_enclave::{Counter, Request};
 use nuvale_execution::FullBlock;
 use nuvale_execution::fixtures::{Branch, ChainBuilder};
-use nuvale_types::fixtures::build_committee;
+use nuvale_types::fixtures::{build_committee, build_keyed_committee};
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
-    Block, Digest, Epoch, Height, Justification, NodeId, Signature, VerifyError, View,
+    Block, Digest, Epoch, Height, Justification, NodeId, Signature, SkipList, VerifyError, View,
 };
 
 use super::tests::PERMISSION;
 use super::{Chain, Core, PendingBlock, Requirement, get_key};
 use crate::Output;
-use crate::fixtures::{START_TIME, build_config};
+use crate::epoch_config::EpochConfig;
+use crate::fixtures::{START_TIME, build_config, sign_keyed_chain};
 use crate::output::Outbox;
 
 const DISCREDITED: VerifyError =
@@ -118,4 +119,42 @@ fn echoes_stop_one_pipeline_window_above_the_validated_blocks() {
         panic!("expected a request for echoes");
     };
     assert_eq!(headers.len() as u64, PIPELINE_WINDOW);
+}
+
+/// Like [`start_follower`]. The block has one key twice, and claims `skip_list`.
+fn start_keyed_follower(skip_list: &SkipList, has_window: bool) -> (Core, Arc<FullBlock>) {
+    let branch = Branch::new(build_keyed_committee(7, 1, 8));
+    let committee = branch.state.committee().clone();
+    let submissions = [0, 1].map(|index| sign_keyed_chain(&committee, index, ["a"])).concat();
+    let block = branch.add_listed_submissions(submissions, skip_list).blocks[0].full_block.clone();
+    let chain =
+        Chain::new(branch.state.with_key_window(has_window.then(Default::default)), Vec::new());
+    let config = EpochConfig { committee, ..build_config(NodeId(0)) };
+    (Core::new(config, chain, Counter::default(), Default::default()), block)
+}
+
+#[test]
+fn a_reported_base_with_an_omitted_skip_is_refused_before_the_log() {
+    let (mut core, exact) = start_keyed_follower(&SkipList::from_iter([1]), true);
+    assert_eq!(find_refusal(&mut core, &exact), None);
+
+    let (mut core, forged) = start_keyed_follower(SkipList::EMPTY, true);
+    core.chain.require_chain(get_key(forged.id), Requirement::Reported);
+    let mut outbox = Outbox::new(Epoch(0));
+    let error = core.accept_block(forged.clone(), false, false, &mut outbox).err();
+    assert_eq!(error, Some(VerifyError::WrongSkipList));
+    assert!(outbox.pop().is_none() && core.chain.find_extendable(get_key(forged.id)).is_none());
+    assert_eq!(find_refusal(&mut core, &forged), Some(DISCREDITED));
+
+    core.chain.require_chain(get_key(forged.id), Requirement::Certified);
+    assert_eq!(find_refusal(&mut core, &forged), None);
+}
+
+#[test]
+fn a_node_without_a_key_window_accepts_only_a_certified_block_and_blames_no_leader() {
+    let (mut core, exact) = start_keyed_follower(&SkipList::from_iter([1]), false);
+    assert_eq!(find_refusal(&mut core, &exact), Some(VerifyError::UnknownKeyWindow));
+    assert!(!core.chain.is_discredited(exact.id));
+    core.chain.require_chain(get_key(exact.id), Requirement::Certified);
+    assert_eq!(find_refusal(&mut core, &exact), None);
 }

@@ -198,3 +198,31 @@ fn a_large_cluster_proposes_a_batch_in_another_name_only_once_a_quorum_holds_it(
     }
     assert_eq!(leader.select_batches().batches, [batch]);
 }
+
+#[test]
+fn the_successors_of_a_key_conflict_delay_no_other_submission_of_their_origin() {
+    let mut leader = TestLeader { chain: build_keyed_chain(), ..TestLeader::new(&[]) };
+    let [conflicting, second, third, fourth] =
+        sign_keyed_chain(leader.chain.state().committee(), 0, ["used", "a", "b", "c"]);
+    let dropped = [leader.add_batch(1, 0, &[&conflicting]), leader.add_batch(1, 1, &[&second])];
+    let shared = leader.add_batch(1, 2, &[&third, &fourth, &sign_stream::<1>(0, 1000)[0]]);
+    let Selection { batches, useless, .. } = leader.select_batches();
+    assert_eq!((batches, useless), (vec![shared], dropped.map(|it| it.digest()).to_vec()));
+
+    let [_, after_gap] = sign_keyed_chain(leader.chain.state().committee(), 1, ["d", "e"]);
+    leader.add_batch(1, 3, &[&after_gap, &sign_stream::<1>(1, 1000)[0]]);
+    assert_eq!(leader.select_batches().batches, []);
+}
+
+#[test]
+fn a_retry_with_the_head_of_a_key_conflict_is_proposed_with_its_successor() {
+    let mut leader = TestLeader { chain: build_keyed_chain(), ..TestLeader::new(&[]) };
+    let committee = leader.chain.state().committee().clone();
+    let [conflicting, successor] = sign_keyed_chain(&committee, 0, ["used", "a"]);
+    let (stream, previous) = (conflicting.stream(), conflicting.header().previous);
+    let retry =
+        nuvale_types::fixtures::sign_keyed_submission(&committee, stream, previous, 1, &["used"]);
+    leader.add_batch(1, 0, &[&conflicting]);
+    let expected = [leader.add_batch(1, 1, &[&retry]), leader.add_batch(1, 2, &[&successor])];
+    assert_eq!(leader.select_batches().batches, expected);
+}

@@ -5,9 +5,11 @@
 
 use std::collections::VecDeque;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use nuvale_execution::{ExecutedBlock, StreamTable};
-use nuvale_types::{Digest, NodeId, Position, StreamHead, StreamKey, Submission};
+use nuvale_types::{
+    Committee, Digest, NodeId, Position, StreamHead, StreamKey, Submission, VerifyError,
+};
 
 use super::Outcome;
 use super::credit::get_cost;
@@ -43,10 +45,12 @@ struct Pending {
 
 #[derive(Clone)]
 pub struct PendingSubmissions {
-    committed: StreamTable,
+    pub committed: StreamTable,
     /// No chain is empty.
     chains: HashMap<StreamKey, VecDeque<Pending>>,
     admission_count: u64,
+    /// I6: the indexes of the admissions for which their member is not charged, until their batches end.
+    waivers: HashSet<u64>,
     /// For the caller to drain.
     pub resolved: Vec<(Waiter, Outcome)>,
     /// The calls in `resolved` whose submission a batch of this node has appended. For the caller to drain.
@@ -59,8 +63,8 @@ fn find_index(chain: &VecDeque<Pending>, first_sequence: u64) -> Option<usize> {
 
 impl PendingSubmissions {
     pub fn new(committed: StreamTable) -> Self {
-        let (chains, resolved, originated) = Default::default();
-        Self { committed, chains, admission_count: 0, resolved, originated }
+        let (chains, waivers, resolved, originated) = Default::default();
+        Self { committed, chains, admission_count: 0, waivers, resolved, originated }
     }
 
     /// Returns `None` if the submission is a copy of a pending one.
@@ -68,15 +72,19 @@ impl PendingSubmissions {
         &mut self,
         submission: &Submission,
         waiter: Waiter,
-        max_streams: usize,
-    ) -> Result<Option<Admission>, RefusalReason> {
+        committee: &Committee,
+    ) -> Result<Option<Admission>, Refusal> {
         let (stream, previous) = (submission.stream(), submission.header().previous);
         let mut head = self.committed.get_head(stream);
         if previous.next_sequence < head.next_sequence {
-            return Err(RefusalReason::SequenceUsed);
+            return Err(RefusalReason::SequenceUsed.into());
         }
-        if self.exceeds_stream_limit(stream, max_streams) {
-            return Err(RefusalReason::TooManyStreams);
+        submission.check_key_rules(committee).map_err(|error| match error {
+            VerifyError::WrongReadEpoch => RefusalReason::WrongEpoch.into(),
+            error => Refusal::from_error(error),
+        })?;
+        if self.exceeds_stream_limit(stream, committee) {
+            return Err(RefusalReason::TooManyStreams.into());
         }
         if let Some(chain) = self.chains.get_mut(&stream) {
             head = chain.back().expect("no chain is empty").next_head;
@@ -93,7 +101,7 @@ impl PendingSubmissions {
             }
         }
         if previous != head {
-            return Err(RefusalReason::OutOfOrder);
+            return Err(RefusalReason::OutOfOrder.into());
         }
         self.admission_count += 1;
         let admission = Admission {
@@ -111,9 +119,20 @@ impl PendingSubmissions {
         Ok(Some(admission))
     }
 
-    pub fn exceeds_stream_limit(&self, stream: StreamKey, max_streams: usize) -> bool {
+    pub fn exceeds_stream_limit(&self, stream: StreamKey, committee: &Committee) -> bool {
+        let max_streams = committee.configuration().limits.max_streams_per_member as usize;
         self.committed.get_head(stream) == StreamHead::EMPTY
             && self.committed.get_stream_count(stream.member_id) >= max_streams
+            && !committee.is_keyed_stream(stream.stream_id)
+    }
+
+    pub fn waive_charge(&mut self, admission: Admission) {
+        self.waivers.insert(admission.index);
+    }
+
+    /// Must be called when the admission's batch ends.
+    pub fn take_waiver(&mut self, admission: Admission) -> bool {
+        !self.waivers.is_empty() && self.waivers.remove(&admission.index)
     }
 
     fn find_admission(&self, admission: Admission) -> Option<usize> {
@@ -126,9 +145,17 @@ impl PendingSubmissions {
         self.find_admission(admission).is_some()
     }
 
-    /// Resolves what `block` appends, and what competes with that.
+    /// Resolves what `block` appends, what competes with that, and what it lists as skipped (I6).
     pub fn apply_block(&mut self, block: &ExecutedBlock, own_id: NodeId) {
         self.committed.apply_block(block);
+        for submission in block.iter_key_skips() {
+            let Some(chain) = self.chains.get(&submission.stream()) else { continue };
+            if let Some(index) = find_index(chain, submission.first_sequence())
+                && chain[index].admission.digest == submission.digest()
+            {
+                self.refuse_chain(submission.stream(), index, RefusalReason::KeyConflict.into());
+            }
+        }
         let origins = (block.execution.appended.iter())
             .map(|appended| block.full_block.batches[appended.batch_index].header().origin);
         for ((Position(first_position), submission), origin) in block.iter_appended().zip(origins) {
@@ -160,9 +187,14 @@ impl PendingSubmissions {
 
     fn refuse_chain(&mut self, stream: StreamKey, first_index: usize, mut refusal: Refusal) {
         let chain = self.chains.get_mut(&stream).expect("the stream has a chain");
+        let mut successor_reason = RefusalReason::OutOfOrder;
+        if refusal.reason == RefusalReason::KeyConflict {
+            successor_reason = refusal.reason;
+            self.waivers.extend(chain.range(first_index + 1..).map(|it| it.admission.index));
+        }
         for pending in chain.drain(first_index..) {
             let outcome =
-                Outcome::Refused(std::mem::replace(&mut refusal, RefusalReason::OutOfOrder.into()));
+                Outcome::Refused(std::mem::replace(&mut refusal, successor_reason.into()));
             self.resolved
                 .extend(pending.waiters.into_iter().map(|waiter| (waiter, outcome.clone())));
         }

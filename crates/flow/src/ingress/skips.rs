@@ -15,7 +15,7 @@ const BYTES_PER_SECOND: f64 = 4096.0;
 pub struct SkipBalances(HashMap<MemberId, (usize, Timestamp)>);
 
 impl SkipBalances {
-    fn find_balance(&self, member_id: MemberId, now: Timestamp) -> Option<usize> {
+    pub fn find_balance(&self, member_id: MemberId, now: Timestamp) -> Option<usize> {
         let (bytes, updated_at) = self.0.get(&member_id)?;
         let elapsed = now.saturating_sub(*updated_at);
         Some(bytes.saturating_sub((elapsed.as_secs_f64() * BYTES_PER_SECOND) as usize))

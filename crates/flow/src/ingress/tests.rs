@@ -1,6 +1,9 @@
 //! One ingress, with a chain that commits what the test chooses.
 
+mod keys;
+
 use nuvale_execution::fixtures::ChainBuilder;
+use nuvale_execution::{KeyTable, SkipRule};
 use nuvale_types::fixtures::{build_committee, derive_member_key, sign_submission};
 use nuvale_types::{Batch, Digest, StreamHead, StreamId, StreamKey, VerifiedBatch};
 
@@ -33,7 +36,11 @@ fn count_bytes(batches: &[Arc<Batch>], member_index: usize) -> usize {
 
 impl World {
     fn new() -> Self {
-        let chain = ChainBuilder::new(build_committee(4, 10));
+        Self::from_committee(build_committee(4, 10))
+    }
+
+    fn from_committee(committee: Committee) -> Self {
+        let chain = ChainBuilder::new(committee);
         let mut ingress =
             Ingress::new(NODE_ID, chain.state.committee().clone(), StreamTable::default());
         let calls =
@@ -96,6 +103,15 @@ impl World {
 
     fn commit_through_other_node(&mut self, submission: &Submission) {
         self.commit_batches(vec![self.chain.build_batch(vec![submission.clone()], Vec::new())]);
+    }
+
+    fn discard_batch(&mut self, batch: &Arc<Batch>) {
+        let table = KeyTable::from_state(&self.chain.state).unwrap();
+        let (_, skips) = self.chain.state.measure_batch(batch, SkipRule::Checked(&table));
+        let discarded =
+            DiscardedBatch { batch: batch.clone(), key_skip_indexes: skips.key_indexes };
+        self.ingress.handle_discard(&discarded, self.now);
+        self.collect_answers();
     }
 
     fn take_refusals(&mut self) -> Vec<RefusalReason> {
@@ -271,7 +287,7 @@ fn discarded_batch_returns_its_credit_and_what_can_still_commit_is_batched_again
     let discarded = world.take_batches().remove(0);
     let successor = world.send_next(1, 1);
     world.commit_through_other_node(&duplicate);
-    world.ingress.handle_discard(&discarded, world.now);
+    world.discard_batch(&discarded);
     let batches = world.take_batches();
     let contents: Vec<_> = batches.iter().map(|batch| batch.submissions()).collect();
     assert_eq!(contents, [[other], [successor]]);

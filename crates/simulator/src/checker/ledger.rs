@@ -7,6 +7,7 @@ use nuvale_execution::{Commit, ExecutedBlock, StreamTable};
 use nuvale_types::merkle::Frontier;
 use nuvale_types::{BlockId, Checkpoint, Committee, Digest, EpochProof, StreamHead, StreamKey};
 
+use super::keys::Keys;
 use super::{Checker, Violation};
 use crate::Acknowledgement;
 use crate::members::TEMPORARY_MEMBER_ID;
@@ -18,6 +19,7 @@ pub(super) struct Ledger {
     next_sequences: BTreeMap<StreamKey, u64>,
     /// The head that each submission gives its stream, by its first position.
     heads: BTreeMap<u64, (StreamKey, StreamHead)>,
+    pub keys: Keys,
 }
 
 impl Ledger {
@@ -32,7 +34,11 @@ impl Ledger {
         is_consistent.then_some(is_new).ok_or(Violation::ForkedLedger(position))
     }
 
-    fn check_block(&mut self, block: &ExecutedBlock) -> Result<(), Violation> {
+    fn check_block(
+        &mut self,
+        block: &ExecutedBlock,
+        committee: &Committee,
+    ) -> Result<(), Violation> {
         for (position, submission) in block.iter_appended() {
             if self.check_leaves(position.0, submission.leaf_hashes())? {
                 let next_sequence = self.next_sequences.entry(submission.stream()).or_default();
@@ -41,6 +47,7 @@ impl Ledger {
                 }
                 *next_sequence += submission.entry_count();
                 self.heads.insert(position.0, (submission.stream(), submission.get_next_head()));
+                self.keys.check_submission(position, submission, committee)?;
             }
         }
         if let Some(seal) = &block.execution.seal {
@@ -79,8 +86,8 @@ impl Checker {
         let epoch = commit.certificate.header.epoch;
         for block in &commit.blocks {
             let known_size = self.get_ledger_size();
-            self.ledger.check_block(block)?;
-            let committee = self.get_committee(epoch);
+            let committee = &self.get_committee(epoch).clone();
+            self.ledger.check_block(block, committee)?;
             if self.get_ledger_size() > known_size {
                 check_temporary_member(block, committee)?;
             }
@@ -145,10 +152,11 @@ impl Checker {
             .sum()
     }
 
-    /// `expected` counts the entries of all clients.
+    /// `expected` counts the entries of all clients, without those with keys.
     pub fn check_entry_count(&self, expected: u64) -> Result<(), Violation> {
         let actual = self.ledger.next_sequences.values().sum::<u64>()
-            - self.count_temporary_member_entries();
+            - self.count_temporary_member_entries()
+            - self.count_keys();
         (actual == expected).then_some(()).ok_or(Violation::WrongEntryCount { actual, expected })
     }
 }

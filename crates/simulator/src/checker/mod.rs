@@ -2,6 +2,7 @@
 
 mod certificates;
 mod evidence;
+mod keys;
 mod ledger;
 mod poll;
 mod rejoin;
@@ -36,6 +37,10 @@ pub enum Violation {
     ForkedLedger(u64),
     #[error("the entry at position {0} repeats or skips a sequence number")]
     NotExactlyOnce(u64),
+    #[error("I3: the entries at positions {first} and {second} have the same idempotency key")]
+    DuplicateKey { first: u64, second: u64 },
+    #[error("I3: node {0} has no key window, or another one than the other nodes")]
+    WrongKeyWindow(NodeId),
     #[error("C7: the entry at position {0} is not signed by a member of its epoch")]
     UnauthorizedEntry(u64),
     #[error("P1: no honest host has the acknowledged entry at position {0} on its disk")]

@@ -7,8 +7,9 @@ use nuvale_consensus::{
 };
 use nuvale_enclave::{Request, Response};
 use nuvale_execution::Commit;
+use nuvale_flow::DiscardedBatch;
 use nuvale_flow::peer::Roles;
-use nuvale_types::{Batch, NodeId};
+use nuvale_types::NodeId;
 
 use super::enclave::WriteIndex;
 use super::{Effect, Environment, Host};
@@ -29,7 +30,7 @@ pub(crate) enum Job {
     StoreStatements(StoreRequest),
     /// Makes the commit readable, and passes it to the append stage.
     Commit(Commit),
-    Discard(Arc<Batch>),
+    Discard(DiscardedBatch),
     SetRoles(Arc<Roles>),
     ServePage(NodeId, Envelope),
 }
@@ -80,7 +81,7 @@ impl Host {
                 self.count_write(environment);
                 return Ok(self.process.as_ref().map(|_| Input::StatementsStored(response)));
             }
-            Job::Commit(commit) => self.apply_commit(&commit, environment),
+            Job::Commit(commit) => self.apply_commit(&commit, environment)?,
             Job::Discard(batch) => {
                 let clock = self.read_clock(environment);
                 self.get_process().append.handle_discard(&batch, clock);
@@ -151,7 +152,11 @@ impl Host {
         Ok(())
     }
 
-    fn apply_commit(&mut self, commit: &Commit, environment: &mut Environment) {
+    fn apply_commit(
+        &mut self,
+        commit: &Commit,
+        environment: &mut Environment,
+    ) -> Result<(), Violation> {
         environment.has_topology_changed |= commit.ends_epoch();
         let clock = self.read_clock(environment);
         let process = self.process.as_mut().expect("the process is running");
@@ -162,6 +167,12 @@ impl Host {
         process.append.handle_commit(commit, process.state.committee(), clock);
         if !environment.is_timed() && environment.random.draw_bool(SNAPSHOT_PROBABILITY) {
             self.disk.write_snapshot(&process.state, &process.index);
+        }
+        match environment.scenario.generation_length {
+            Some(_) => {
+                environment.checker.check_key_window(self.identity.node_id(), &process.state)
+            }
+            None => Ok(()),
         }
     }
 }

@@ -26,7 +26,7 @@ use nuvale_consensus::{
     lacks_last_vote, load_statement_store,
 };
 use nuvale_enclave::Counter;
-use nuvale_execution::CommittedState;
+use nuvale_execution::{CommittedState, KeyWindow};
 use nuvale_flow::CallId;
 use nuvale_stages::{AppendStage, PayloadStage};
 use nuvale_types::{Committee, Digest, Epoch, Header, Height, NodeId};
@@ -47,7 +47,7 @@ pub(crate) use self::plans::InstalledPlans;
 use crate::checker::{Observation, Observations};
 use crate::forger::Forger;
 use crate::identity::Identity;
-use crate::{HostIndex, Violation};
+use crate::{Defect, HostIndex, Violation};
 
 /// What the clocks show when a run starts, apart from each host's skew.
 pub(crate) const START_TIME: Timestamp = Duration::from_secs(1_800_000_000);
@@ -201,7 +201,7 @@ impl Host {
     }
 
     pub fn start_process(&mut self, environment: &mut Environment) -> Result<(), Violation> {
-        let (recovered, index, commits) =
+        let (mut recovered, index, commits) =
             self.disk.replay_log(&environment.genesis).map_err(|error| {
                 Violation::UnreadableLog { node_id: self.identity.node_id(), error }
             })?;
@@ -233,6 +233,9 @@ impl Host {
         tracing::debug!(tip = ?recovered.state.tip(), ?counter, "started");
         let (state, clock) = (recovered.state.clone(), environment.now + self.clock_offset);
         let join = self.build_join_state(&recovered, &counter, environment);
+        if environment.scenario.defect == Some(Defect::ForgetKeyWindow) {
+            recovered.state = recovered.state.with_key_window(Some(KeyWindow::default()));
+        }
         let mut replica = Replica::new(options, recovered, counter, &self.disk.evidence, clock);
         self.load_plans(&mut replica);
         replica.handle_input(

@@ -11,6 +11,11 @@ impl Host {
         certificate.map_or(Checkpoint::empty(), |certificate| certificate.checkpoint())
     }
 
+    /// 0 if the host is down.
+    pub fn get_committed_size(&self) -> u64 {
+        self.process.as_ref().map_or(0, |process| process.state.tip().checkpoint.size)
+    }
+
     pub fn find_position(&self, submission: &Submission) -> Option<Position> {
         self.process.as_ref()?.index.positions.get(&submission.digest()).copied()
     }

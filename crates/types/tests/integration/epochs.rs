@@ -43,19 +43,19 @@ fn a_header_needs_the_format_version_of_its_epoch() {
 
 #[test]
 fn the_format_version_never_decreases() {
-    for (old, new) in [(1, 1), (1, 2), (2, 2), (2, 1), (2, 3)] {
+    for (old, new) in [(1, 1), (1, 2), (2, 2), (2, 1), (1, 3), (2, 3), (3, 3), (3, 2), (3, 4)] {
         let committee = build_committee_with_version(4, 1, FormatVersion(old));
         let next =
             Configuration { format_version: FormatVersion(new), ..build_configuration(4, 2) };
         let result = sign_configuration_record(&committee, next).verify(&committee);
-        assert_eq!(result.is_ok(), (old..=2).contains(&new), "{old} to {new}");
+        assert_eq!(result.is_ok(), (old..=3).contains(&new), "{old} to {new}");
     }
 }
 
 #[test]
 fn a_configuration_of_a_later_version_is_refused_before_its_fields() {
-    let error = encoding::decode::<Configuration>(&[3, 0xff]).unwrap_err().to_string();
-    assert!(error.contains("format_version is 3, and this program supports 1 to 2"), "{error}");
+    let error = encoding::decode::<Configuration>(&[4, 0xff]).unwrap_err().to_string();
+    assert!(error.contains("format_version is 4, and this program supports 1 to 3"), "{error}");
 }
 
 #[test]
@@ -116,7 +116,7 @@ fn operators_cannot_change_the_test_switch_or_commit_rule() {
 fn an_invalid_configuration_names_the_cause() {
     type Edit = fn(&mut Configuration);
     let cases: [(Edit, &str); 8] = [
-        (|edited| edited.format_version = FormatVersion(3), "format_version is 3"),
+        (|edited| edited.format_version = FormatVersion(4), "format_version is 4"),
         (|edited| edited.max_faulty = 3, "needs at least 10 nodes"),
         (|edited| edited.nodes.truncate(3), "the number of nodes is 3"),
         (|edited| edited.members.get_members_mut().swap(0, 1), "the IDs of members"),

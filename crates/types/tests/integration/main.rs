@@ -6,6 +6,7 @@ mod decoders;
 mod epochs;
 mod evidence;
 mod identities;
+mod keyed;
 mod members;
 mod merkle;
 mod merkle_vectors;
