@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use nuvale_client::{
     AppendError, Client, Envelope, Error, KeyedEntry, KeyedWriter, Rejection, SelectionReader,
     StatementReader, format_statement_line,
@@ -41,11 +40,7 @@ pub async fn append_keyed_entries(
             return vec![Err(error); entries.len()];
         }
     };
-    let mut outcomes = Vec::with_capacity(entries.len());
-    for (envelope, payload) in entries {
-        outcomes.push(writer.append_when_ready(&envelope, &payload).await);
-    }
-    join_all(outcomes).await
+    writer.append_many(entries).await
 }
 
 pub enum PageSource {

@@ -28,6 +28,7 @@ pub enum Record {
     /// Precedes every operation of the connection.
     Connection {
         connection_index: u32,
+        /// `KEYED_STREAM_ID` stands for every keyed stream.
         stream: StreamKey,
         payloads: PayloadSeries,
     },

@@ -28,6 +28,8 @@ pub(crate) enum AdmissionVerdict {
     Repeat {
         sequence: u64,
     },
+    /// The same for a key from format version 3 on, which is on any keyed stream.
+    RepeatedKey,
     Rejected(Violation),
 }
 
@@ -40,14 +42,15 @@ impl Client {
     ) -> Result<Vec<AdmissionVerdict>, Error> {
         let list_repeats = |first_sequence: u64, length| {
             let sequences = entries.iter().map(|(index, _)| first_sequence.saturating_add(*index));
-            Vec::from_iter(sequences.map(|sequence| (sequence < length).then_some(sequence)))
+            let find_repeat =
+                |sequence| (sequence < length).then_some(AdmissionVerdict::Repeat { sequence });
+            Vec::from_iter(sequences.map(find_repeat))
         };
         // One node can show a repeat, which then needs no quorum.
         if let EntryIdentity::Sequence { stream, first_sequence } = identity
             && let Some(head) = self.fetch_append_head(stream).await?
-            && let Some(verdicts) = (list_repeats(first_sequence, head.next_sequence).into_iter())
-                .map(|sequence| Some(AdmissionVerdict::Repeat { sequence: sequence? }))
-                .collect()
+            && let Some(verdicts) =
+                list_repeats(first_sequence, head.next_sequence).into_iter().collect()
         {
             return Ok(verdicts);
         }
@@ -58,7 +61,7 @@ impl Client {
         self.fetch_epochs_until(admits_all_entries).await?;
         // The search for repeats starts afterward, so it covers all earlier epochs.
         let committee = self.cluster().get_committee();
-        let sequences = match identity {
+        let repeats = match identity {
             _ if admits_all_entries() => {
                 return Ok(vec![AdmissionVerdict::Admitted; entries.len()]);
             }
@@ -71,18 +74,18 @@ impl Client {
                     let key = committee.parse_envelope(stored).and_then(|it| it.idempotency_key);
                     KeyDigest::compute(member_id, key.expect("the envelope has a key"))
                 };
-                self.find_key_sequences(&Vec::from_iter(entries.iter().map(compute_digest))).await?
+                self.find_repeated_keys(&Vec::from_iter(entries.iter().map(compute_digest))).await?
             }
             EntryIdentity::None => vec![None; entries.len()],
         };
-        let decide = |((_, stored), sequence): (&(u64, Bytes), _)| match (
-            sequence,
+        let decide = |((_, stored), repeat): (&(u64, Bytes), _)| match (
+            repeat,
             committee.check_admission(stored),
         ) {
-            (Some(sequence), _) => AdmissionVerdict::Repeat { sequence },
+            (Some(repeat), _) => repeat,
             (None, Ok(())) => AdmissionVerdict::Admitted,
             (None, Err(violation)) => AdmissionVerdict::Rejected(violation),
         };
-        Ok(entries.iter().zip(sequences).map(decide).collect())
+        Ok(entries.iter().zip(repeats).map(decide).collect())
     }
 }

@@ -1,13 +1,15 @@
 //! One identity's view of the ledger.
 
+use std::any::Any;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use nuvale_flow::Router;
 use nuvale_types::{Checkpoint, ClientRole, MemberId, NodeId, PublicKey};
 use parking_lot::Mutex;
+use tokio::runtime;
 
 use crate::checkpoints::Checkpoints;
 use crate::clock::read_time;
@@ -60,6 +62,8 @@ pub(crate) struct ClientState {
     pub router: Router,
     pub read_lanes: ReadLanes,
     pub confirmation: Mutex<ConfirmationState>,
+    /// The open keyed writers, one per runtime. Their type depends on this one.
+    pub keyed_writers: Mutex<Vec<(runtime::Id, Weak<dyn Any + Send + Sync>)>>,
     epoch_search_times: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
@@ -101,6 +105,7 @@ impl Client {
             is_linking: AtomicBool::new(false),
             read_lanes: ReadLanes::default(),
             confirmation: Mutex::default(),
+            keyed_writers: Mutex::default(),
             epoch_search_times: Mutex::default(),
         }))
     }

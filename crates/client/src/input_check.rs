@@ -72,7 +72,9 @@ impl InputCheck {
             AdmissionVerdict::Rejected(violation) => {
                 Err(self.build_error(*index, violation.into()))
             }
-            AdmissionVerdict::Admitted | AdmissionVerdict::Repeat { .. } => Ok(()),
+            AdmissionVerdict::Admitted
+            | AdmissionVerdict::Repeat { .. }
+            | AdmissionVerdict::RepeatedKey => Ok(()),
         })
     }
 

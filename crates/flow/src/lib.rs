@@ -6,6 +6,7 @@
 //! | Type | Job | One per |
 //! |---|---|---|
 //! | [`Writer`] | Groups, sends and resolves the entries of one stream | Stream |
+//! | [`KeyQueue`] | Looks up idempotency keys, and feeds a [`Writer`] | Keyed writer |
 //! | [`Request`] | Retries one read | Request |
 //! | [`Router`] | Orders the nodes for both | Client |
 //! | [`ClusterHealth`] | Remembers which nodes are faulty or slow | Process |
@@ -37,9 +38,10 @@ pub use request::{Request, RequestAction, RequestError, RequestOptions, Target};
 pub use router::Router;
 pub use timeouts::{MIN_PROBE_TIMEOUT, get_max_transfer_duration};
 pub use writer::{
-    Backlog, EntryError, InadmissibleEntry, ProvedEntry, QueueLimit, QueuedEntry, Response,
-    SaltSource, Sealer, StreamQuery, Transmission, Writer, WriterAction, WriterOptions,
-    get_queue_cost,
+    Backlog, EntryError, HeadRequest, InadmissibleEntry, KeyAction, KeyAnswer, KeyError, KeyQueue,
+    KeyTally, KeyUse, KeyVerdict, KeyedCommit, LookupKind, ProvedEntry, QueueLimit, QueuedEntry,
+    Response, SaltSource, Sealer, StreamQuery, Transmission, WithdrawalCause, Writer, WriterAction,
+    WriterOptions, get_min_read_size, get_queue_cost,
 };
 
 /// The time since an origin that the driver chooses.

@@ -139,7 +139,7 @@ async fn parse_append(
     let record = request.extensions().get::<Arc<RequestRecord>>().cloned();
     let mut payloads = split_body(read_body(request, MAX_BODY_BYTES, &mut reservation).await?)?;
     let summary = AppendSummary {
-        stream_id,
+        stream_id: Some(stream_id),
         first_sequence: Some(first_sequence),
         entry_count: payloads.len(),
     };

@@ -1,16 +1,18 @@
 //! The routes that append with idempotency keys.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Query, Request, State};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::future::ready;
+use futures::{FutureExt, StreamExt, stream};
 use nuvale_client::{
-    EntryIdentity, Envelope, InputCheck, KeyedEntry, KeyedRecord, LineReader, ListPart, ListWriter,
-    format_receipts,
+    AppendError, EntryIdentity, Envelope, Error, InputCheck, KeyedEntry, KeyedRecord, KeyedWriter,
+    LineReader, ListPart, ListWriter, format_receipts,
 };
-use nuvale_types::envelope::KEYED_STREAM_ID;
+use tokio::time::{Instant, timeout_at};
 
 use crate::appends::{
     ENTRY_OVERHEAD_BYTES, MAX_BODY_BYTES, MAX_ENTRIES_PER_REQUEST, RECEIPTS_PER_CHUNK,
@@ -23,6 +25,9 @@ use crate::error::{ApiError, ErrorCode};
 use crate::request_log::{AppendSummary, RequestRecord};
 use crate::responses::{JsonLine, mark_list_with, stream_lines};
 use crate::routes::{Gateway, Parsed};
+
+/// Lets a request to the nodes reach its own timeout, whose error names the cause.
+const QUEUEING_MARGIN: Duration = Duration::from_millis(500);
 
 pub async fn post_entry(
     State(gateway): State<Arc<Gateway>>,
@@ -76,7 +81,6 @@ fn parse_records(body: Bytes) -> Result<Vec<(Envelope, Bytes)>, ApiError> {
         .collect()
 }
 
-/// Appends nothing unless every entry is valid.
 async fn parse_entries(
     gateway: &Gateway,
     request: Request,
@@ -85,24 +89,29 @@ async fn parse_entries(
     let mut reservation = gateway.create_reservation(&request);
     let record = request.extensions().get::<Arc<RequestRecord>>().cloned();
     let entries = parse_body(read_body(request, MAX_BODY_BYTES, &mut reservation).await?)?;
-    let summary = AppendSummary {
-        stream_id: KEYED_STREAM_ID,
-        first_sequence: None,
-        entry_count: entries.len(),
-    };
+    let summary =
+        AppendSummary { stream_id: None, first_sequence: None, entry_count: entries.len() };
     record.expect("every request has a record").append.get_or_init(|| summary);
     check_entry_count(entries.len())?;
     reservation.add_units(entries.len() * ENTRY_OVERHEAD_BYTES).await?;
+    Ok((entries, reservation))
+}
+
+/// Fails unless every entry is valid.
+async fn prepare_writer<'gateway>(
+    gateway: &'gateway Gateway,
+    entries: &[(Envelope, Bytes)],
+) -> Result<&'gateway KeyedWriter, ApiError> {
     // A single entry gets the same checks from the writer.
     if entries.len() > 1 {
         gateway.client.confirm_epochs().await?;
         let mut check = InputCheck::new(&gateway.client, EntryIdentity::Key);
-        for (index, (envelope, payload)) in (0..).zip(&entries) {
+        for (index, (envelope, payload)) in (0..).zip(entries) {
             check.push_entry(index, envelope, payload.clone()).await?;
         }
         check.decide_entries().await?;
     }
-    Ok((entries, reservation))
+    Ok(gateway.keyed_writer.get_or_try_init(|| gateway.client.open_keyed_writer()).await?)
 }
 
 async fn append_entries(
@@ -110,21 +119,24 @@ async fn append_entries(
     request: Request,
     parse_body: impl FnOnce(Bytes) -> Result<Vec<(Envelope, Bytes)>, ApiError>,
 ) -> Result<(Vec<KeyedEntry>, Reservation), ApiError> {
-    let preparation = async {
-        let parsed = parse_entries(&gateway, request, parse_body).await?;
-        Ok((
-            parsed,
-            gateway.keyed_writer.get_or_try_init(|| gateway.client.open_keyed_writer()).await?,
-        ))
+    let parsed = parse_entries(&gateway, request, parse_body).await;
+    let (entries, reservation) = parsed.map_err(|error| error.with_append_outcome(0))?;
+    // An entry that is queued by then ends within one further timeout.
+    let deadline = Instant::now() + gateway.writers.timeout + QUEUEING_MARGIN;
+    let timeout_error = AppendError::Unknown(Error::KeyedTimeout(gateway.writers.timeout));
+    let preparation = timeout_at(deadline, prepare_writer(&gateway, &entries)).await;
+    let writer = (preparation.unwrap_or_else(|_| Err(timeout_error.clone().into())))
+        .map_err(|error| error.with_append_outcome(0))?;
+    let (mut outcomes, has_later_entries) = (Vec::with_capacity(entries.len()), entries.len() > 1);
+    let queue_entries = async {
+        for (envelope, payload) in entries {
+            outcomes.push(writer.append_when_ready(&envelope, &payload).await);
+        }
     };
-    let ((entries, reservation), writer) =
-        preparation.await.map_err(|error: ApiError| error.with_append_outcome(0))?;
-    let mut outcomes = Vec::with_capacity(entries.len());
-    for (envelope, payload) in entries {
-        outcomes.push(writer.append_when_ready(&envelope, &payload).await);
+    if timeout_at(deadline, queue_entries).await.is_err() {
+        outcomes.push(ready(Err(timeout_error)).boxed());
     }
     let (mut committed, mut failure) = (Vec::with_capacity(outcomes.len()), None);
-    let has_later_entries = outcomes.len() > 1;
     for outcome in outcomes {
         match outcome.await {
             Ok(entry) => committed.push(entry),

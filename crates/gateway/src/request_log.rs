@@ -36,7 +36,8 @@ pub struct RequestRecord {
 }
 
 pub struct AppendSummary {
-    pub stream_id: StreamId,
+    /// Absent with idempotency keys, whose writer chooses the stream.
+    pub stream_id: Option<StreamId>,
     pub first_sequence: Option<u64>,
     pub entry_count: usize,
 }
@@ -64,7 +65,7 @@ impl Drop for RequestRecord {
             peer = self.peer_address.map(tracing::field::display),
             method = self.method,
             route,
-            stream_id = append.map(|append| append.stream_id.0),
+            stream_id = append.and_then(|append| Some(append.stream_id?.0)),
             first_sequence = append.and_then(|append| append.first_sequence),
             entry_count = append.map(|append| append.entry_count),
             status,

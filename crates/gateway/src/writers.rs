@@ -31,7 +31,7 @@ const MAX_OPEN_STREAMS: usize = 1024;
 
 pub struct Writers {
     client: Client,
-    timeout: Duration,
+    pub timeout: Duration,
     pub entry_limit: EntryLimit,
     streams: parking_lot::Mutex<HashMap<StreamId, Arc<Stream>>>,
     stream_starts: StreamStarts,

@@ -159,10 +159,15 @@ impl<'observations> LedgerScan<'observations> {
 
     fn push_submission(&mut self, position: Position, submission: &Submission) {
         let (mut is_matched, format) = (true, self.replay.state().epochs().get_envelope_format());
+        // A history names one stream for a keyed connection, whose writer may use several.
+        let stream = match submission.read_version() {
+            Some(_) => StreamKey { stream_id: KEYED_STREAM_ID, ..submission.stream() },
+            None => submission.stream(),
+        };
         for (entry, leaf_hash) in submission.iter_entries().zip(submission.leaf_hashes()) {
             let entry = format.split_envelope(Position(self.size), entry);
             self.inboxes.push_entry(self.size, &entry);
-            is_matched &= self.match_entry(submission.stream(), &entry);
+            is_matched &= self.match_entry(stream, &entry);
             self.push_leaf(leaf_hash);
         }
         if !is_matched {

@@ -1,36 +1,35 @@
 //! Appends at most once per idempotency key, across crashes, processes and machines.
 //!
-//! All of a member's keys are on one stream, and a submission commits only directly after the head that it
-//! names. In each [`rounds`] step, `max_faulty + 1` nodes state which keys the stream has up to one head
-//! ([`lookup`]), and the other entries are signed on that head. If any entry has intervened, they fail, and
-//! are looked up again. So a key commits only directly after a prefix of the stream that lacks it.
-//!
-//! A round need not wait for the receipts of earlier ones. It is then signed on their last entry, so it commits only
-//! after them, with no other entry in between. The nodes answer for the stream up to the writer's [`recent_keys`],
-//! and those and the [`pipeline`] are all keys from there on. Several writers of one member take [`turns`].
+//! A `nuvale_flow::KeyQueue` makes every decision. Callers, responses and receipts reach it through the [`shared`]
+//! state, and the [`driver`] performs its actions: [`lookups`], appends and reads of [`originals`]. A ledger of format
+//! version 2 takes the [`single_stream`] writer instead.
 
-mod lookup;
-mod pipeline;
-mod recent_keys;
+mod driver;
+mod lookups;
+mod originals;
+mod outcome;
 mod record;
-mod repeats;
-mod request;
-mod rounds;
-mod turns;
+mod shared;
+mod single_stream;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
-use nuvale_types::envelope::{KEYED_STREAM_ID, KeyDigest};
-use nuvale_types::{Envelope, EnvelopeError, StreamKey};
-use tokio::sync::{Semaphore, mpsc};
+use nuvale_flow::Timestamp;
+use nuvale_types::envelope::KeyDigest;
+use nuvale_types::{Envelope, EnvelopeError, MemberId};
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::unconstrained;
+use tokio::time::timeout_at;
 
+pub use self::outcome::KeyedEntry;
 pub use self::record::KeyedRecord;
-pub use self::request::KeyedEntry;
-use self::request::{KeyedRequest, RoundFailure};
-use self::rounds::Rounds;
+use self::shared::SharedQueue;
+use crate::clock::{convert_to_instant, read_time};
 use crate::{AppendError, Client, Error, Rejection};
 
 /// The limit for entries without an outcome, each with [`ENTRY_OVERHEAD_BYTES`].
@@ -43,29 +42,39 @@ pub type PendingKeyedAppend = BoxFuture<'static, Result<KeyedEntry, AppendError>
 /// Appends entries with idempotency keys. After any failure, it is safe to append the same entry again, here
 /// or in another process, for at least 7 days. Entries are independent: one may fail while later ones commit.
 ///
-/// Clones share their submissions. Separate writers of one member take turns, so use one per process.
+/// The writers of one [`Client`] and runtime share their lookups and submissions.
 #[derive(Clone)]
-pub struct KeyedWriter {
-    client: Client,
-    stream: StreamKey,
-    /// `budget` bounds the queue.
-    requests: mpsc::UnboundedSender<KeyedRequest>,
+pub struct KeyedWriter(Arc<WriterState>);
+
+struct WriterState {
+    queue: Arc<SharedQueue>,
     budget: Arc<Semaphore>,
-    round_failure: RoundFailure,
+}
+
+impl Drop for WriterState {
+    fn drop(&mut self) {
+        self.queue.close();
+    }
 }
 
 impl Client {
     /// Members only. The writer needs the current runtime to keep running.
     pub async fn open_keyed_writer(&self) -> Result<KeyedWriter, Error> {
-        let stream = StreamKey {
-            member_id: self.get_appending_member_id().await?,
-            stream_id: KEYED_STREAM_ID,
-        };
-        let (requests, receiver) = mpsc::unbounded_channel();
-        let round_failure = RoundFailure::default();
-        tokio::spawn(Rounds::new(self.clone(), stream, round_failure.clone()).run(receiver));
-        let budget = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
-        Ok(KeyedWriter { client: self.clone(), stream, requests, budget, round_failure })
+        let (member_id, runtime_id) =
+            (self.get_appending_member_id().await?, Handle::current().id());
+        let mut writers = self.0.keyed_writers.lock();
+        writers.retain(|(_, state)| state.strong_count() > 0);
+        let mut states = writers.iter().filter(|(id, _)| *id == runtime_id);
+        let find_running = |state: Arc<WriterState>| (!state.queue.has_failed()).then_some(state);
+        if let Some(state) = states.find_map(|(_, it)| find_running(it.upgrade()?.downcast().ok()?))
+        {
+            return Ok(KeyedWriter(state));
+        }
+        let queue = driver::start_driver(self.clone(), member_id);
+        let state =
+            Arc::new(WriterState { queue, budget: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)) });
+        writers.push((runtime_id, Arc::downgrade(&state) as _));
+        Ok(KeyedWriter(state))
     }
 }
 
@@ -80,36 +89,81 @@ impl KeyedWriter {
         self.append_when_ready(envelope, payload).await.await
     }
 
-    /// Like [`KeyedWriter::append`], and returns once the entry is queued. Dropping the result does not cancel it.
+    /// Like [`KeyedWriter::append`], and returns once the entry is queued. The timeout includes the wait. Dropping the
+    /// result does not cancel the append.
     pub async fn append_when_ready(
         &self,
         envelope: &Envelope,
         payload: &[u8],
     ) -> PendingKeyedAppend {
-        match self.encode_entry(envelope, payload).await {
-            Ok((digest, stored)) => self.queue_entry(digest, stored).await,
-            Err(rejection) => ready(Err(AppendError::from_possible_repeat(rejection))).boxed(),
+        let queue = &self.0.queue;
+        let deadline = read_time() + queue.client.0.options.timeout;
+        let queue_entry = async {
+            let (digest, stored) =
+                encode_entry(&queue.client, queue.member_id, envelope, payload).await?;
+            let permit = self.reserve_space(stored.len(), deadline).await?;
+            Ok(queue.push_request((digest, stored), deadline, permit))
+        };
+        queue_entry.await.unwrap_or_else(|rejection| {
+            ready(Err(AppendError::from_possible_repeat(rejection))).boxed()
+        })
+    }
+
+    /// Like [`KeyedWriter::append`] for each envelope and payload, with any number of them. Once entries time out and
+    /// no later one commits, the remaining ones get the same outcome without an attempt.
+    pub async fn append_many(
+        &self,
+        entries: impl IntoIterator<Item = (Envelope, Bytes)>,
+    ) -> Vec<Result<KeyedEntry, AppendError>> {
+        let (mut entries, mut pending, mut outcomes) =
+            (entries.into_iter(), VecDeque::new(), Vec::new());
+        let mut failure = None;
+        while failure.is_none()
+            && let Some((envelope, payload)) = entries.next()
+        {
+            pending.push_back(self.append_when_ready(&envelope, &payload).await);
+            while let Some(outcome) =
+                pending.front_mut().and_then(|it| unconstrained(it).now_or_never())
+            {
+                failure = outcome
+                    .as_ref()
+                    .err()
+                    .filter(|it| matches!(it, AppendError::Unknown(_)))
+                    .cloned();
+                outcomes.push(outcome);
+                pending.pop_front();
+            }
+        }
+        for outcome in pending {
+            outcomes.push(outcome.await);
+        }
+        outcomes
+            .extend(entries.map(|_| Err(failure.clone().expect("only a failure leaves entries"))));
+        outcomes
+    }
+
+    async fn reserve_space(
+        &self,
+        length: usize,
+        deadline: Timestamp,
+    ) -> Result<OwnedSemaphorePermit, Rejection> {
+        let (budget, cost) =
+            (&self.0.budget, (length + ENTRY_OVERHEAD_BYTES).min(MAX_QUEUED_BYTES));
+        let permit = budget.clone().acquire_many_owned(cost as u32);
+        match timeout_at(convert_to_instant(deadline), permit).await {
+            Ok(permit) => Ok(permit.expect("the budget stays open")),
+            Err(_) => Err(Rejection::NotSent(self.0.queue.get_timeout_cause())),
         }
     }
+}
 
-    async fn encode_entry(
-        &self,
-        envelope: &Envelope,
-        payload: &[u8],
-    ) -> Result<(KeyDigest, Bytes), Rejection> {
-        let key = envelope.idempotency_key.as_ref().ok_or(EnvelopeError::WrongWriter)?;
-        let stored = self.client.prepend_envelope(envelope, payload).await?;
-        Ok((KeyDigest::compute(self.stream.member_id, key), stored))
-    }
-
-    async fn queue_entry(&self, digest: KeyDigest, stored: Bytes) -> PendingKeyedAppend {
-        let cost = (stored.len() + ENTRY_OVERHEAD_BYTES).min(MAX_QUEUED_BYTES) as u32;
-        let permit =
-            self.budget.clone().acquire_many_owned(cost).await.expect("the budget stays open");
-        let (client, round_failure) = (self.client.clone(), self.round_failure.clone());
-        let (request, outcome) = KeyedRequest::new(client, round_failure, (digest, stored), permit);
-        // A failure drops the request, which its caller sees as a shutdown.
-        self.requests.send(request).ok();
-        outcome.boxed()
-    }
+async fn encode_entry(
+    client: &Client,
+    member_id: MemberId,
+    envelope: &Envelope,
+    payload: &[u8],
+) -> Result<(KeyDigest, Bytes), Rejection> {
+    let key = envelope.idempotency_key.as_ref().ok_or(EnvelopeError::WrongWriter)?;
+    let stored = client.prepend_envelope(envelope, payload).await?;
+    Ok((KeyDigest::compute(member_id, key), stored))
 }

@@ -83,7 +83,7 @@ impl Client {
 
     /// Asks voting nodes other than `origin` until `required_count` of them agree. `record_answer`
     /// returns all nodes that agree with the new answer.
-    pub(super) async fn collect_confirmations<T, Attempt: Future<Output = Result<T, NodeError>>>(
+    pub(crate) async fn collect_confirmations<T, Attempt: Future<Output = Result<T, NodeError>>>(
         &self,
         origin: Option<NodeId>,
         required_count: usize,

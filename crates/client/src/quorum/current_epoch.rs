@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use nuvale_api::proto::GetStatusRequest;
-use nuvale_types::{Committee, NodeId};
+use nuvale_types::{Committee, Epoch, NodeId};
 
 use super::CONFIRMATION_TIMEOUT;
 use crate::client::Node;
@@ -16,6 +16,8 @@ use crate::{Client, Error, NodeError};
 
 /// After this long without enough answers, the client looks for a newer epoch.
 const EPOCH_SEARCH_DELAY: Duration = Duration::from_secs(1);
+/// Thousands of requests would contend for a shared signal.
+const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Client {
     /// Returns the result of `answers`, which asks voters of `committee`, if those were the current voters when it
@@ -25,11 +27,8 @@ impl Client {
         committee: &Committee,
         answers: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        // The answers have no certificate, which would reveal that the voters have moved.
         let wait_for_new_voters = async {
-            tokio::time::sleep(EPOCH_SEARCH_DELAY.min(self.0.options.timeout / 4)).await;
-            Box::pin(self.fetch_epochs_from_reachable_nodes()).await;
-            self.close_surplus_channels_later();
+            self.search_epochs_after_delay().await;
             if self.has_voters_of(committee) {
                 std::future::pending::<()>().await;
             }
@@ -40,6 +39,37 @@ impl Client {
         };
         self.confirm_current_epoch().await?;
         self.has_voters_of(committee).then_some(answer).ok_or(Error::NoAgreement)
+    }
+
+    /// For a request whose answers have no certificate, which would reveal that the voters have moved.
+    pub(crate) async fn search_epochs_after_delay(&self) {
+        tokio::time::sleep(EPOCH_SEARCH_DELAY.min(self.0.options.timeout / 4)).await;
+        Box::pin(self.fetch_epochs_from_reachable_nodes()).await;
+        self.close_surplus_channels_later();
+    }
+
+    /// Returns `None` once the client knows a later epoch than `epoch`, and looks for one if `request` is slow.
+    pub(crate) async fn run_in_epoch<T>(
+        &self,
+        epoch: Epoch,
+        request: impl Future<Output = T>,
+    ) -> Option<T> {
+        let wait_for_later_epoch = async {
+            while self.cluster().get_newest_epoch() == epoch {
+                tokio::time::sleep(EPOCH_POLL_INTERVAL).await;
+            }
+        };
+        let search_epochs = async {
+            loop {
+                self.search_epochs_after_delay().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = request => Some(result),
+            () = wait_for_later_epoch => None,
+            never = search_epochs => never,
+        }
     }
 
     /// Whether the newest known epoch has the voters and the `max_faulty` of `committee`.

@@ -16,6 +16,7 @@ mod leaf_query;
 mod leaf_reader;
 mod lines;
 mod member_reader;
+mod own_entries;
 mod page_length;
 mod page_limit;
 mod pager;

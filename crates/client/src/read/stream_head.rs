@@ -66,6 +66,18 @@ impl Client {
         Ok((answer.is_proved || self.is_pinned()).then_some(answer.head))
     }
 
+    /// A head for a keyed writer, which any committed one serves. It is no older than an honest voter's, and takes a
+    /// quorum only if the voters disagree about one without a proof.
+    pub(crate) async fn fetch_keyed_head(&self, stream: StreamKey) -> Result<StreamHead, Error> {
+        let (read, mut answers) = (|node: Node| node.read_short_head(stream, 0), Vec::new());
+        self.poll_known_voters(None, read, |_, answer| answers.push(answer)).await?;
+        let head = select_head(&answers, answers.len());
+        match answers.iter().all(|it| it.head.next_sequence <= head.next_sequence) {
+            true => Ok(head),
+            false => Box::pin(self.confirm_head(stream)).await,
+        }
+    }
+
     /// The head before `first_sequence`. Without one, the pinned node's head, or else one that includes every
     /// acknowledged entry: a caller that resumes from a stale head gets an earlier entry's receipt for an
     /// equal payload.

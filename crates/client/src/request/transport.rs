@@ -5,8 +5,8 @@ use std::time::Instant;
 use nuvale_api::framing::{Answer, Query};
 use nuvale_api::proto::{
     FindKeysRequest, FindKeysResponse, GetProofResponse, ListStreamsRequest, ListStreamsResponse,
-    ReadRequest, ReadResponse, ReadStreamRequest, ReadStreamResponse, SelectEntriesRequest,
-    SelectEntriesResponse,
+    LookUpKeysRequest, LookUpKeysResponse, ReadRequest, ReadResponse, ReadStreamRequest,
+    ReadStreamResponse, SelectEntriesRequest, SelectEntriesResponse,
 };
 use nuvale_api::resolver::{connect_to_name, resolve_address};
 use tokio::sync::OwnedSemaphorePermit;
@@ -92,6 +92,16 @@ impl Node {
         match self.send_query(Query::FindKeys(request)).await? {
             Answer::FindKeys(response) => Ok(response),
             _ => Err(build_mismatch_error("FindKeysResponse")),
+        }
+    }
+
+    pub(crate) async fn send_look_up_keys(
+        &mut self,
+        request: LookUpKeysRequest,
+    ) -> Result<LookUpKeysResponse, NodeError> {
+        match self.send_query(Query::LookUpKeys(request)).await? {
+            Answer::LookUpKeys(response) => Ok(response),
+            _ => Err(build_mismatch_error("LookUpKeysResponse")),
         }
     }
 

@@ -6,9 +6,9 @@ use std::time::Duration;
 use nuvale_api::event_loop::{Readiness, Registry};
 use nuvale_flow::limits::{BACKGROUND_TIMEOUT, MAX_BACKGROUND_REQUESTS};
 use nuvale_flow::{
-    CallId, EntryError, QueuedEntry, Timestamp, Writer, WriterAction, WriterOptions, get_queue_cost,
+    CallId, EntryError, QueuedEntry, RefusalReason, Timestamp, Writer, WriterAction, get_queue_cost,
 };
-use nuvale_types::{Epoch, NodeId, StreamHead, StreamKey};
+use nuvale_types::{Epoch, NodeId, StreamKey};
 use tokio::runtime::Handle;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::timeout;
@@ -18,6 +18,7 @@ use super::calls::{CallEvent, Calls};
 use super::duplicates::DuplicateCall;
 use super::event_loop::{Task, TaskHandle, TaskState};
 use super::inbox::{Inbox, Recipient};
+use super::keyed_link::KeyedLink;
 use super::sealer::StreamSealer;
 use super::{Completion, StreamOptions};
 use crate::admission::AdmissionVerdict;
@@ -31,6 +32,7 @@ use crate::{AppendError, Client, EntryIdentity, Error, NodeError, Rejection};
 const REFRESH_INTERVAL: Duration = Duration::from_millis(20);
 /// The pause before a failed verdict is requested again.
 const ADMISSION_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_CONCURRENT_EPOCH_REQUESTS: usize = 2;
 /// After more consecutive short pages than this, a writer that repeats entries leaves its node.
 const MAX_SHORT_PAGES: u32 = 8;
 
@@ -44,6 +46,8 @@ pub(super) struct Driver {
     inbox: Arc<Inbox>,
     writer: Writer<Recipient, Arc<StreamProof>>,
     sealer: StreamSealer,
+    /// Present in a keyed writer.
+    pub keyed_link: Option<KeyedLink>,
     /// Runs from a refusal until the next commit. Its cause holds for the entries up to that deadline.
     refusal_check: Option<Operation<Option<(Error, Timestamp)>>>,
     /// The confirmed cause of the outcomes that are being delivered. The operators can undo it, so it is not kept.
@@ -88,6 +92,15 @@ impl Task for Driver {
             self.certificate_choice = CertificateChoice::Newest;
         }
         self.writer.handle_entries(self.arrivals.drain(..), arrival_time.unwrap_or(start_time));
+        if let Some(link) = &mut self.keyed_link {
+            if self.inbox.take_origin_request() {
+                self.writer.change_origin(start_time);
+            }
+            if let Some(stream_id) = link.apply_head(&mut self.writer, start_time) {
+                self.stream.stream_id = stream_id;
+                self.sealer.stream = self.stream;
+            }
+        }
         self.calls.read_responses();
         while let Some((call_id, node_id, event)) = self.calls.poll_event(registry) {
             match event {
@@ -116,11 +129,12 @@ impl Task for Driver {
             Some((AdmissionVerdict::Repeat { sequence }, _)) => {
                 self.writer.record_committed_length(sequence + 1)
             }
-            Some((AdmissionVerdict::Admitted, _)) | None => {}
+            Some((AdmissionVerdict::Admitted | AdmissionVerdict::RepeatedKey, _)) | None => {}
         }
         if self.calls.has_cancelled_operation()
             || self.sealer.has_cancelled_operation()
             || Operation::is_cancelled(&self.admission_check)
+            || self.keyed_link.as_ref().is_some_and(KeyedLink::has_cancelled_operation)
         {
             self.fail_all_entries();
             return TaskState::Finished;
@@ -157,19 +171,14 @@ impl Driver {
     pub fn new(
         client: Client,
         stream: StreamKey,
-        head: StreamHead,
+        writer: Writer<Recipient, Arc<StreamProof>>,
         inbox: Arc<Inbox>,
         options: StreamOptions,
         task: TaskHandle,
     ) -> Self {
-        let writer_options = WriterOptions {
-            has_fixed_sequences: options.first_sequence.is_some(),
-            min_group_interval: options.min_group_interval,
-            duplicate_fraction: options.duplicate_fraction,
-            random_seed: rand::random(),
-        };
         Self {
-            writer: Writer::new(client.0.router.clone(), stream, head, writer_options, read_time()),
+            writer,
+            keyed_link: None,
             sealer: StreamSealer::new(&client, stream, task.clone()),
             refusal_check: None,
             confirmed_refusal: None,
@@ -229,6 +238,9 @@ impl Driver {
             self.writer.set_committee(committee);
         }
         self.writer.advance(now);
+        if let Some(link) = &mut self.keyed_link {
+            link.request_head(&self.writer, &self.client, self.stream.member_id, &self.task);
+        }
         self.check_admission();
         self.deliver_outcomes();
         while let Some(action) = self.writer.poll_action(now, &mut self.sealer) {
@@ -243,6 +255,8 @@ impl Driver {
             }
             WriterAction::Send { call_id, transmission } => {
                 let call = self.calls.get_call(call_id);
+                // A keyed writer ignores the receipts of the streams that it has left.
+                call.stream = self.stream;
                 if let Err(error) = call.send(transmission) {
                     let node_id = call.node.id;
                     self.handle_failure(call_id, node_id, error);
@@ -306,6 +320,9 @@ impl Driver {
                         self.check_refusal();
                         self.refresh_epochs();
                     }
+                }
+                if response.refused.iter().any(|(_, it)| it.reason == RefusalReason::WrongEpoch) {
+                    self.fetch_epochs(node_id);
                 }
                 if !response.appended.is_empty() {
                     self.short_page_count = 0;
@@ -376,6 +393,14 @@ impl Driver {
         }
     }
 
+    fn fetch_epochs(&mut self, node_id: NodeId) {
+        while self.background.try_join_next().is_some() {}
+        // Each submission in flight has a refusal, and one request per node suffices.
+        if self.background.len() <= MAX_CONCURRENT_EPOCH_REQUESTS {
+            self.spawn_request(node_id, Node::fetch_epochs);
+        }
+    }
+
     /// Runs a request that no entry waits for, unless too many are in progress.
     fn spawn_request<Attempt: Future<Output = Result<(), NodeError>> + Send + 'static>(
         &mut self,
@@ -409,6 +434,9 @@ impl Driver {
             };
             cause.get_or_insert_with(build_cause).clone()
         };
+        if let Some(link) = &mut self.keyed_link {
+            committed_bytes = link.deliver_outcomes(&mut self.writer, &mut get_cause);
+        }
         for (recipient, result) in self.writer.drain_outcomes() {
             committed_bytes += result.as_ref().map_or(0, |entry| get_queue_cost(&entry.payload));
             let result = result
@@ -440,7 +468,7 @@ fn convert_error(
     get_cause: impl FnOnce() -> Error,
 ) -> AppendError {
     match error {
-        EntryError::Unknown => AppendError::Unknown(get_cause()),
+        EntryError::Unknown | EntryError::Withdrawn { .. } => AppendError::Unknown(get_cause()),
         EntryError::NotSent => inbox.convert_rejection(Rejection::NotSent(get_cause())),
         EntryError::SequenceConflict { sequence, position } => {
             Rejection::SequenceConflict { sequence, position }.into()

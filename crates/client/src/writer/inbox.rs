@@ -85,6 +85,7 @@ struct State {
     early_deadlines: VecDeque<(Timestamp, Weak<Mutex<Option<Recipient>>>)>,
     /// An entry was rejected for a limit that a newer epoch may have raised.
     needs_epochs: bool,
+    needs_new_origin: bool,
     /// Numbers the calls in the order of their start. A chain counts as one.
     call_count: u64,
     /// The lowest index of a call with a rejected entry, or `u64::MAX`.
@@ -165,6 +166,7 @@ impl Inbox {
             last_unchained_deadline: Timestamp::ZERO,
             early_deadlines: VecDeque::new(),
             needs_epochs: false,
+            needs_new_origin: false,
             call_count: 0,
             rejected_call_index: u64::MAX,
             may_repeat_entries: options.first_sequence.is_some(),
@@ -210,6 +212,25 @@ impl Inbox {
         }
         drop(state);
         self.writer.wake_task();
+    }
+
+    /// For a keyed writer, whose queue has its own limits. Returns false if the task has ended.
+    pub fn push_keyed_entries(&self, entries: Vec<QueuedEntry<u64>>) -> bool {
+        let mut state = self.state.lock();
+        state.entries.extend(entries.into_iter().map(|it| it.map_recipient(Recipient::Callback)));
+        let is_running = !state.has_task_failed;
+        drop(state);
+        self.writer.wake_task();
+        is_running
+    }
+
+    pub fn request_origin_change(&self) {
+        self.state.lock().needs_new_origin = true;
+        self.writer.wake_task();
+    }
+
+    pub fn take_origin_request(&self) -> bool {
+        std::mem::take(&mut self.state.lock().needs_new_origin)
     }
 
     /// Call it after [`Inbox::take_entries`] has returned entries. The result applies to those.

@@ -11,6 +11,8 @@ mod driver;
 mod duplicates;
 mod event_loop;
 mod inbox;
+mod keyed_link;
+mod keyed_sender;
 mod sealer;
 mod transport;
 mod window;
@@ -21,7 +23,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use nuvale_flow::Timestamp;
+use nuvale_flow::{Timestamp, Writer, WriterOptions};
 use nuvale_types::{StreamHead, StreamId, StreamKey};
 use tokio::sync::oneshot;
 
@@ -29,6 +31,9 @@ pub use self::chain::AppendChain;
 use self::driver::Driver;
 use self::event_loop::TaskHandle;
 use self::inbox::{Admission, Inbox, Recipient};
+pub(crate) use self::keyed_link::KeyedOutcomes;
+pub(crate) use self::keyed_sender::KeyedSender;
+use crate::clock::read_time;
 use crate::{AppendError, Client, CommittedEntry, Error};
 
 /// The outcome of one [`StreamWriter::append_tagged`].
@@ -119,19 +124,18 @@ impl Client {
         if head == StreamHead::EMPTY {
             self.check_stream_limit(stream).await?;
         }
-        let task = TaskHandle::allocate().map_err(|error| {
-            tracing::error!(%error, "cannot start a thread for writers");
-            Error::Shutdown
-        })?;
+        let task = allocate_task()?;
         let inbox = Arc::new(Inbox::new(self, &options, task.clone()));
-        task.start_task(Driver::new(
-            self.clone(),
-            stream,
-            head,
-            inbox.clone(),
-            options,
-            task.clone(),
-        ));
+        let writer_options = WriterOptions {
+            has_fixed_sequences: options.first_sequence.is_some(),
+            min_group_interval: options.min_group_interval,
+            duplicate_fraction: options.duplicate_fraction,
+            random_seed: rand::random(),
+        };
+        let writer = Writer::new(self.0.router.clone(), stream, head, writer_options, read_time());
+        let driver =
+            Driver::new(self.clone(), stream, writer, inbox.clone(), options, task.clone());
+        task.start_task(driver);
         let first_sequence = is_head_confirmed.then_some(head.next_sequence);
         Ok(StreamWriter { stream, first_sequence, inbox })
     }
@@ -158,6 +162,9 @@ impl Client {
     /// Checked before anything is sent, because a node's later refusal would prove nothing.
     async fn check_stream_limit(&self, stream: StreamKey) -> Result<(), Error> {
         let StreamKey { member_id, stream_id } = stream;
+        if self.cluster().get_committee().is_keyed_stream(stream_id) {
+            return Ok(());
+        }
         let claimed = self.retry_for_stream(stream_id, |node| node.list_streams(member_id)).await?;
         let get_limit =
             || self.cluster().get_committee().configuration().limits.max_streams_per_member;
@@ -259,6 +266,13 @@ impl Drop for StreamWriter {
     fn drop(&mut self) {
         self.inbox.close();
     }
+}
+
+fn allocate_task() -> Result<TaskHandle, Error> {
+    TaskHandle::allocate().map_err(|error| {
+        tracing::error!(%error, "cannot start a thread for writers");
+        Error::Shutdown
+    })
 }
 
 fn attach_future(payload: Bytes) -> ((Bytes, Recipient), PendingAppend) {

@@ -8,7 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use nuvale_flow::Sealer;
 use nuvale_types::{
-    LedgerId, Salt, StreamHead, StreamKey, Submission, SubmissionHeader, UnsignedSubmission,
+    LedgerId, ReadVersion, Salt, StreamHead, StreamKey, Submission, SubmissionHeader,
+    UnsignedSubmission,
 };
 
 use super::background::Operation;
@@ -20,7 +21,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct StreamSealer {
     ledger_id: LedgerId,
-    stream: StreamKey,
+    pub stream: StreamKey,
+    read_version: Option<ReadVersion>,
     signer: Signer,
     /// Secret and random. Each submission's salt is derived from it.
     salt_seed: Salt,
@@ -37,6 +39,7 @@ impl StreamSealer {
         Self {
             ledger_id: client.cluster().ledger_id(),
             stream,
+            read_version: None,
             signer: client.0.key.clone(),
             salt_seed: Salt(nuvale_types::generate_random_bytes()),
             submission_count: 0,
@@ -71,7 +74,8 @@ impl StreamSealer {
         let salt = self.salt_seed.derive_entry_salt(self.submission_count);
         self.submission_count += 1;
         let header = SubmissionHeader { stream: self.stream, previous, salt };
-        UnsignedSubmission::new(header, payloads).expect("the group is within the limits")
+        UnsignedSubmission::with_read_version(header, self.read_version, payloads)
+            .expect("the group is within the limits")
     }
 
     fn start_signature(&mut self, previous: StreamHead, payloads: &[&Bytes]) {
@@ -88,12 +92,19 @@ impl StreamSealer {
 }
 
 impl Sealer for StreamSealer {
+    fn set_read_version(&mut self, read_version: Option<ReadVersion>) {
+        self.read_version = read_version;
+    }
+
     fn prepare_submission(&mut self, previous: StreamHead, payloads: &[&Bytes]) -> usize {
         if self.signer.find_local_key().is_some() {
             return payloads.len();
         }
         if let Some(signed) = &self.signed
-            && signed.header().previous == previous
+            && (signed.stream(), signed.header().previous) == (self.stream, previous)
+            && signed.read_version().zip(self.read_version).is_none_or(|(signed, current)| {
+                signed.genesis_digest == current.genesis_digest && signed.size <= current.size
+            })
             && let Some(first_payloads) = payloads.get(..signed.entry_count() as usize)
             && signed.iter_payloads().eq(first_payloads.iter().map(|payload| &payload[..]))
         {

@@ -5,10 +5,12 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::poll;
 use nuvale_api::proto::RefusalReason;
 use nuvale_client::{AppendError, ClientOptions, Envelope, NodeId, StreamOptions};
 use nuvale_test_support::expect_failure;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::task::unconstrained;
+use tokio::time::{sleep, timeout};
 
 use crate::keyed_requests::*;
 use crate::mock::{Behavior, MockCluster, STREAM};
@@ -63,17 +65,29 @@ async fn a_file_that_loses_races_for_the_head_stays_within_the_members_allowance
     expect_failure(mock.lock_ledger().skipped_bytes <= ALLOWANCE_BYTES);
 }
 
-/// The entries fill the writer's 32 MiB three times. A slow machine only lengthens the wait.
+/// The entries fill the writer's 32 MiB three times.
 #[tokio::test]
 async fn concurrent_keyed_appends_end_at_their_timeout_in_an_outage() {
     const TIMEOUT: Duration = Duration::from_secs(1);
     let mock = MockCluster::start().await;
     let writer = build_client(&mock, TIMEOUT).open_keyed_writer().await.unwrap();
     mock.set_all_behaviors(&Behavior::Refuse(RefusalReason::Retry));
-    let (payload, start_time) = (vec![1; 60_000], Instant::now());
+    let payload = vec![1; 60_000];
     let outcomes = (0..1800).map(async |key| writer.append(&build_envelope(key), &payload).await);
-    assert!(join_all(outcomes).await.iter().all(Result::is_err));
-    expect_failure(start_time.elapsed() < 2 * TIMEOUT);
+    let mut outcomes = unconstrained(join_all(outcomes.map(unconstrained)));
+    assert!(poll!(&mut outcomes).is_pending());
+    // A slow machine delays this writer too. It takes 2 timeouts, and a timeout per 32 MiB would take 4.
+    let other_writer = build_client(&mock, TIMEOUT).open_keyed_writer().await.unwrap();
+    let append_twice = async {
+        for key in ["a", "b"] {
+            other_writer.append(&build_envelope(key), PAYLOAD).await.unwrap_err();
+        }
+    };
+    tokio::select! {
+        biased;
+        outcomes = outcomes => assert!(outcomes.iter().all(Result::is_err)),
+        () = append_twice => panic!("the appends outlast two timeouts"),
+    }
 }
 
 #[tokio::test]
@@ -83,7 +97,7 @@ async fn a_bulk_repeat_of_alternating_entries_takes_no_read_per_entry() {
     mock.lock_ledger().page_length = 2 * REPEAT_COUNT;
     commit_keys(&mock, 0..2 * REPEAT_COUNT);
     repeat_keys(&open_writer(&mock).await, (0..2 * REPEAT_COUNT).step_by(2)).await;
-    expect_failure(list_read_sequences(&mock).len() < REPEAT_COUNT / 2);
+    assert!(list_read_sequences(&mock).len() < REPEAT_COUNT / 2);
 }
 
 #[tokio::test]

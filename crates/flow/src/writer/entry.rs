@@ -1,7 +1,9 @@
 //! An entry on its way through a writer.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use nuvale_types::{Digest, Position, Salt, StreamHead, Violation};
+use nuvale_types::{Digest, Position, ReadVersion, Salt, StreamHead, Violation};
 
 use crate::Timestamp;
 
@@ -22,13 +24,52 @@ pub struct QueuedEntry<Recipient> {
     pub(super) chain_id: Option<u64>,
     /// Whether it fails `Committee::check_admission` in the writer's epoch.
     pub(super) has_violation: bool,
+    /// Present exactly in a keyed writer. The entry's key is absent up to it.
+    pub(super) read_version: Option<Arc<ReadVersion>>,
+    /// Whether it must not share a submission with the previous entry.
+    pub(super) starts_submission: bool,
 }
 
 impl<Recipient> QueuedEntry<Recipient> {
     /// `payload` must have 1 to `MAX_ENTRY_BYTES` bytes, and `deadline` must not precede that of an
     /// earlier entry.
     pub fn new(payload: Bytes, deadline: Timestamp, recipient: Recipient) -> Self {
-        Self { payload, deadline, recipient: Some(recipient), chain_id: None, has_violation: false }
+        let (chain_id, has_violation, read_version, starts_submission) = Default::default();
+        let recipient = Some(recipient);
+        Self {
+            payload,
+            deadline,
+            recipient,
+            chain_id,
+            has_violation,
+            read_version,
+            starts_submission,
+        }
+    }
+
+    pub fn map_recipient<Other>(
+        self,
+        convert: impl FnOnce(Recipient) -> Other,
+    ) -> QueuedEntry<Other> {
+        let Self {
+            payload,
+            deadline,
+            chain_id,
+            has_violation,
+            read_version,
+            starts_submission,
+            ..
+        } = self;
+        let recipient = self.recipient.map(convert);
+        QueuedEntry {
+            payload,
+            deadline,
+            recipient,
+            chain_id,
+            has_violation,
+            read_version,
+            starts_submission,
+        }
     }
 
     /// An entry of a chain commits only if the chain's earlier entries do. IDs must not decrease.
@@ -65,7 +106,7 @@ impl<Proof> ProvedEntry<Proof> {
     }
 }
 
-/// Why an entry has no receipt. Except after `Unknown`, the writer will never append it.
+/// Why an entry has no receipt. Except after `Unknown` and `Withdrawn`, the writer will never append it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EntryError {
     /// The entry has left the client, and may be committed at most once.
@@ -79,6 +120,19 @@ pub enum EntryError {
     EarlierEntryRejected,
     /// The entry was not signed.
     Inadmissible(Violation),
+    /// A keyed writer has given the entry up. With a `leaf_hash` it was sent, and may still commit.
+    Withdrawn {
+        cause: WithdrawalCause,
+        leaf_hash: Option<Digest>,
+    },
+}
+
+/// Only `NewEpoch` is proved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WithdrawalCause {
+    KeyConflict,
+    SequenceConflict,
+    NewEpoch,
 }
 
 pub type Outcome<Recipient, Proof> = (Recipient, Result<ProvedEntry<Proof>, EntryError>);

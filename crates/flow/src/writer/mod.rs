@@ -1,9 +1,12 @@
 //! Appends to one stream: exactly once, in order, and grouped into submissions as load rises.
 //!
 //! [`machine`] holds the append protocol, [`pacing`] decides when to sign, and [`routing`]
-//! which node gets the submissions, and [`overload`] when to reject entries early.
+//! which node gets the submissions, and [`overload`] when to reject entries early. With idempotency keys, a
+//! [`key_queue`] precedes the writer, and [`keyed_streams`] chooses its stream.
 
 mod entry;
+mod key_queue;
+mod keyed_streams;
 mod latencies;
 mod machine;
 mod overload;
@@ -17,14 +20,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nuvale_types::{Committee, NodeId, Position, StreamHead, StreamKey, Submission};
+use nuvale_types::{Committee, NodeId, Position, ReadVersion, StreamHead, StreamKey, Submission};
 use rand::{RngExt, SeedableRng};
 
 use self::entry::Outcome;
 pub use self::entry::{
     Backlog, EntryError, InadmissibleEntry, ProvedEntry, QueueLimit, QueuedEntry, SaltSource,
-    StreamQuery, get_queue_cost,
+    StreamQuery, WithdrawalCause, get_queue_cost,
 };
+pub use self::key_queue::{
+    KeyAction, KeyAnswer, KeyError, KeyQueue, KeyTally, KeyUse, KeyVerdict, KeyedCommit,
+    LookupKind, get_min_read_size,
+};
+pub use self::keyed_streams::HeadRequest;
+use self::keyed_streams::StreamChoice;
 pub(crate) use self::latencies::{NodeLatencies, ReceiptTiming};
 use self::machine::Machine;
 use self::overload::OverloadDetector;
@@ -36,6 +45,9 @@ use crate::{CallId, Failure, Random, Refusal, RefusalReason, Router, Timestamp};
 
 /// Salts, hashes and signs the submissions of one stream.
 pub trait Sealer {
+    /// Applies to the calls that follow. It is `None` unless the writer is keyed.
+    fn set_read_version(&mut self, _read_version: Option<ReadVersion>) {}
+
     /// How many of the first `payloads` can be sealed at once. A sealer whose key is outside the process starts
     /// a signature and returns 0, and its owner calls [`Writer::handle_signature`] once that has ended.
     fn prepare_submission(&mut self, _previous: StreamHead, payloads: &[&Bytes]) -> usize {
@@ -111,6 +123,8 @@ pub enum WriterAction {
 /// closed call are ignored.
 pub struct Writer<Recipient, Proof> {
     machine: Machine<Recipient, Proof>,
+    /// Present in a keyed writer.
+    stream_choice: Option<StreamChoice>,
     rotation: Rotation,
     routing: Routing,
     overload: OverloadDetector,
@@ -139,6 +153,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         let mut writer = Self {
             machine: Machine::new(head, options.has_fixed_sequences, pacing),
             node_id: rotation.get_preferred_node(),
+            stream_choice: None,
             rotation,
             routing: Routing::default(),
             overload: OverloadDetector::default(),
@@ -192,6 +207,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
                 machine.handle_appended(&transmission.submission, position, proof);
             }
         });
+        let mut is_hedge_refused = false;
         for (transmission, Refusal { reason, retry_after, .. }) in refused {
             match (is_current, reason) {
                 _ if reason.is_permanent() => {
@@ -199,6 +215,9 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
                 }
                 (true, _) => self.machine.handle_refusal(&transmission, reason, retry_after, now),
                 (false, RefusalReason::SequenceUsed) => self.send_standby_query(call_id),
+                (false, RefusalReason::KeyConflict) => {
+                    is_hedge_refused |= self.machine.handle_hedge_conflict(&transmission.submission)
+                }
                 (false, _) => {}
             }
         }
@@ -211,7 +230,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
                 }
                 self.record_receipt(&transmission, now);
             }
-        } else if has_progress {
+        } else if has_progress || is_hedge_refused {
             self.record_hedge_result(call_id, true, now);
         } else if let Some(transmission) = oldest {
             self.record_standby_receipt(call_id, &transmission, is_origin, now);
@@ -309,6 +328,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     /// Runs the timers that have expired.
     pub fn advance(&mut self, now: Timestamp) {
         self.machine.handle_timeout(now);
+        self.machine.withdraw_outdated_entries();
+        self.leave_taken_stream();
         self.machine.reject_inadmissible_entries();
         self.machine.query_inadmissible_submission(now);
         if !self.is_waiting() {

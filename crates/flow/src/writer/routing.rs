@@ -171,6 +171,13 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.close_call(previous);
     }
 
+    /// For a node whose refusal other nodes do not confirm. They may be behind, so it is no fault.
+    pub fn change_origin(&mut self, now: Timestamp) {
+        if self.routing.call.is_some() && !self.rotation.is_pinned() {
+            self.leave_node(now);
+        }
+    }
+
     fn leave_slow_node(&mut self, now: Timestamp) {
         self.get_health().lock_nodes().record_fault(self.node_id, Fault::Unresponsive, now);
         self.actions.push_back(WriterAction::DropConnection { node_id: self.node_id });

@@ -87,6 +87,9 @@ pub async fn select_entries(
     if request.repeats {
         return Err(Status::invalid_argument("`repeats` needs a framed connection"));
     }
+    if !request.own_positions.is_empty() {
+        return read_own_entries(&call, request).await;
+    }
     select_page(&call, request).await.map(|(response, ..)| response)
 }
 
@@ -147,6 +150,66 @@ fn select_certified_entries(
         }
         count = max_count.min(count * growth_factor);
     }
+}
+
+/// Answers a request with `own_positions`.
+async fn read_own_entries(
+    call: &Call,
+    request: proto::SelectEntriesRequest,
+) -> Result<proto::SelectEntriesResponse, Status> {
+    let ClientRole::Member(member_id) = call.role else {
+        return Err(call.deny_call("only a member has entries of its own"));
+    };
+    let (positions, freshness) = (request.own_positions, request.freshness.unwrap_or_default());
+    if positions.len() as u64 > MAX_READ_LEAVES
+        || !positions.is_sorted_by(|left, right| left < right)
+    {
+        return Err(Status::invalid_argument(format!(
+            "own_positions must be up to {MAX_READ_LEAVES} ascending positions"
+        )));
+    }
+    let min_size = positions[positions.len() - 1].saturating_add(1);
+    call.wait_for_size(proto::Freshness { min_size, ..freshness }).await?;
+    let prefix = Prefix::from_newest_certificate(call, freshness.known_size)?;
+    let denial = "own_positions must start with an entry of the caller";
+    call.require(positions[0] >= get_visible_start(call).0, denial)?;
+    let page_bytes = call.limit_page_bytes(MAX_PAGE_BYTES);
+    let read = move |reader: LedgerReader<'_>| {
+        let select_entries = |count: usize| {
+            Ok((reader.read_own_entries(member_id, &positions[..count], page_bytes)?, 0))
+        };
+        let (entries, _, groups) = match request.with_earliest_certificates {
+            true => select_certified_entries(reader, select_entries, positions.len())?,
+            false => (select_entries(positions.len())?.0, 0, Vec::new()),
+        };
+        let known = (freshness.known_size, request.accepts_omitted_proof);
+        prove_selection(reader, &prefix, known, (entries, 0, groups))
+    };
+    let response = call.read_ledger(page_bytes + MAX_PROOF_BYTES, read).await?;
+    call.require(!response.runs.is_empty(), denial)?;
+    call.record_runs("SelectEntries", Some(member_id), &response.runs);
+    Ok(response)
+}
+
+fn prove_selection(
+    reader: LedgerReader<'_>,
+    prefix: &Prefix,
+    (known_size, accepts_omitted_proof): (u64, bool),
+    (entries, end_position, groups): CertifiedSelection,
+) -> Result<proto::SelectEntriesResponse, StorageError> {
+    let runs = group_runs(&entries);
+    let run_positions =
+        runs.iter().map(|run| run.first_position..run.first_position + run.entries.len() as u64);
+    let prefix = prefix.omit_archived_proof(reader, accepts_omitted_proof)?;
+    Ok(proto::SelectEntriesResponse {
+        omits_consistency_proof: prefix.known_size != known_size,
+        prefix: prefix.prove_prefix(reader)?,
+        range_proof: prefix.prove_runs(reader, run_positions)?,
+        runs,
+        end_position,
+        groups,
+        ..Default::default()
+    })
 }
 
 /// Also returns the size of the ledger that has answered, and the time of the response's certificate.
@@ -210,20 +273,8 @@ async fn select_page(
             _ => select_entries(max_count as usize)
                 .map(|(entries, end)| (entries, end, Vec::new()))?,
         };
-        let runs = group_runs(&entries);
-        let run_positions = runs
-            .iter()
-            .map(|run| run.first_position..run.first_position + run.entries.len() as u64);
-        let prefix = prefix.omit_archived_proof(reader, request.accepts_omitted_proof)?;
-        Ok(proto::SelectEntriesResponse {
-            omits_consistency_proof: prefix.known_size != freshness.known_size,
-            prefix: prefix.prove_prefix(reader)?,
-            range_proof: prefix.prove_runs(reader, run_positions)?,
-            runs,
-            end_position,
-            groups,
-            ..Default::default()
-        })
+        let known = (freshness.known_size, request.accepts_omitted_proof);
+        prove_selection(reader, &prefix, known, (entries, end_position, groups))
     };
     let response = match is_brief {
         true => call.read_briefly(page_bytes + MAX_PROOF_BYTES, read).await?,

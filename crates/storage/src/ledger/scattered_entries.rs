@@ -3,7 +3,7 @@
 //! A direct read costs about as much as the transfer of 64 KiB. So nearby entries form a *cluster*, which takes one
 //! read of each table and of the log, and a dense inbox is read at the disk's sequential rate.
 
-use nuvale_types::{Digest, Entry, Position};
+use nuvale_types::{Digest, Entry, MemberId, Position};
 
 use super::LedgerReader;
 use super::entries::LEAF_HASHES;
@@ -17,6 +17,32 @@ const MAX_GAP_POSITIONS: u64 = 128;
 const MAX_CLUSTER_POSITIONS: u64 = 380;
 
 impl LedgerReader<'_> {
+    /// The entries at `positions`, which ascend. The result ends before the first leaf that is no entry of
+    /// `member_id`, or with the entry that reaches `max_bytes`.
+    pub fn read_own_entries(
+        self,
+        member_id: MemberId,
+        positions: &[u64],
+        max_bytes: usize,
+    ) -> Result<Vec<(Position, Entry)>, StorageError> {
+        let mut own_count = 0;
+        while let Some(&position) = positions.get(own_count)
+            && let Some(row) =
+                self.find_store_at(position)?.0.find_submissions(position..position + 1)?.pop()
+            && row.member_id == member_id
+            && (row.first_position.0..row.get_end_position()).contains(&position)
+        {
+            own_count = positions.partition_point(|it| *it < row.get_end_position());
+        }
+        let (mut entries, mut payload_bytes) = (Vec::new(), 0);
+        self.visit_scattered_entries(&positions[..own_count], |position, entry| {
+            payload_bytes += entry.payload.len();
+            entries.push((position, entry));
+            payload_bytes < max_bytes
+        })?;
+        Ok(entries)
+    }
+
     /// Calls `accept` with the entry at each of `positions`, which ascend, until it returns false.
     pub(super) fn visit_scattered_entries(
         self,

@@ -3,7 +3,6 @@
 use anyhow::anyhow;
 use nuvale_client::{AppendError, Rejection};
 use nuvale_types::StreamId;
-use nuvale_types::envelope::KEYED_STREAM_ID;
 
 use crate::exit::UnavailableError;
 
@@ -57,7 +56,8 @@ impl Tally {
     }
 
     pub fn for_keyed_entries() -> Self {
-        Self { is_keyed: true, ..Self::new(KEYED_STREAM_ID, None, true) }
+        // No hint names the stream.
+        Self { is_keyed: true, ..Self::new(StreamId(0), None, true) }
     }
 
     pub fn record_commit(&mut self, sequence: u64) {

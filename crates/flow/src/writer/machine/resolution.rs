@@ -16,6 +16,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             (self.queued_bytes, self.expired_count, self.expired_bytes) = (0, 0, 0);
         } else if !self.has_fixed_sequences && self.expired_count >= self.get_signed_count() {
             // Nobody waits for what is in flight. If it still commits, it counts as another writer's.
+            self.has_abandoned_submission |= !self.in_flight.is_empty();
             self.discard_submissions();
             let expired = self.entries.range(..self.expired_count);
             let chain_id = expired.filter_map(|entry| entry.chain_id).next_back();
@@ -83,6 +84,10 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
     /// Another leaf has the head's sequence number, so no submission in flight can ever commit,
     /// however few of its numbers that leaf's writer has taken.
     fn handle_conflicting_entry(&mut self, conflicting: ProvedEntry<Proof>) {
+        if self.keyed_head.is_some() {
+            self.unmatched.clear();
+            return self.abandon_head();
+        }
         self.discard_submissions();
         if !self.has_fixed_sequences {
             self.head = self.unmatched.back().unwrap_or(&conflicting).get_next_head();
@@ -145,6 +150,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
 
     fn commit_entry(&mut self, recipient: Option<Recipient>, committed: ProvedEntry<Proof>) {
         self.head = committed.get_next_head();
+        self.has_abandoned_submission = false;
         self.pacing.record_commit();
         self.remove_passed_submission();
         self.outcomes.extend(recipient.map(|recipient| (recipient, Ok(committed))));

@@ -6,24 +6,15 @@ use bytes::Bytes;
 use nuvale_flow::Timestamp;
 use nuvale_types::envelope::KeyDigest;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
-use crate::clock::{convert_to_instant, read_time};
-use crate::{AppendError, Client, CommittedEntry, Error, Rejection};
-
-/// The committed entry with an idempotency key.
-#[derive(Clone, Debug)]
-pub struct KeyedEntry {
-    pub entry: CommittedEntry,
-    /// Whether an earlier append has committed it.
-    pub is_repeat: bool,
-}
-
-type Outcome = Result<KeyedEntry, AppendError>;
+use crate::clock::convert_to_instant;
+use crate::keyed::outcome::{Outcome, Reply};
+use crate::{AppendError, Client, Error, Rejection};
 
 /// Why the last round has sent nothing. It explains a waiting entry's timeout, and is no verdict on that entry.
-pub(super) type RoundFailure = Arc<Mutex<Option<Error>>>;
+pub type RoundFailure = Arc<Mutex<Option<Error>>>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -42,31 +33,38 @@ struct Progress {
     has_abandoned_submission: bool,
 }
 
-pub(super) struct KeyedRequest {
+pub struct KeyedRequest {
     pub digest: KeyDigest,
     /// With the envelope.
     pub stored: Bytes,
     pub deadline: Timestamp,
     progress: Arc<Mutex<Progress>>,
-    /// `None` if the entry has expired unsent.
-    reply: oneshot::Sender<Option<Outcome>>,
-    _permit: OwnedSemaphorePermit,
+    reply: Reply,
 }
 
 impl KeyedRequest {
-    /// The future resolves to the outcome.
-    pub fn new(
+    pub fn new((digest, stored): (KeyDigest, Bytes), deadline: Timestamp, reply: Reply) -> Self {
+        let progress = Progress { stage: Stage::Waiting, has_abandoned_submission: false };
+        Self { digest, stored, deadline, progress: Arc::new(Mutex::new(progress)), reply }
+    }
+
+    /// For a writer of format version 3, which sends an outcome by the deadline. Ends the request if that has passed.
+    pub fn into_parts(self, now: Timestamp) -> Option<(KeyDigest, Bytes, Timestamp, Reply)> {
+        let Self { digest, stored, deadline, reply, .. } =
+            self.enter_stage(Stage::Appending, now)?;
+        Some((digest, stored, deadline, reply))
+    }
+
+    /// `receiver` is that of the request's reply.
+    pub fn wait_for_outcome(
+        &self,
         client: Client,
         round_failure: RoundFailure,
-        (digest, stored): (KeyDigest, Bytes),
-        _permit: OwnedSemaphorePermit,
-    ) -> (Self, impl Future<Output = Outcome>) {
-        let (timeout, (reply, mut receiver)) = (client.0.options.timeout, oneshot::channel());
-        let deadline = read_time() + timeout;
-        let progress = Progress { stage: Stage::Waiting, has_abandoned_submission: false };
-        let progress = Arc::new(Mutex::new(progress));
-        let request = Self { digest, stored, deadline, progress: progress.clone(), reply, _permit };
-        let wait_for_outcome = async move {
+        mut receiver: oneshot::Receiver<Option<Outcome>>,
+    ) -> impl Future<Output = Outcome> + use<> {
+        let (timeout, deadline, progress) =
+            (client.0.options.timeout, self.deadline, self.progress.clone());
+        async move {
             let received = match timeout_at(convert_to_instant(deadline), &mut receiver).await {
                 Ok(received) => received,
                 Err(_) => {
@@ -98,18 +96,17 @@ impl KeyedRequest {
                 }
                 outcome => outcome,
             }
-        };
-        (request, wait_for_outcome)
+        }
     }
 
     /// Ends the request if its deadline has passed.
-    pub fn enter_stage(self, next_stage: Stage, now: Timestamp) -> Option<Self> {
+    pub(super) fn enter_stage(self, next_stage: Stage, now: Timestamp) -> Option<Self> {
         let mut progress = self.progress.lock();
         let has_expired = progress.stage == Stage::Expired || now >= self.deadline;
         progress.stage = if has_expired { Stage::Expired } else { next_stage };
         drop(progress);
         if has_expired {
-            self.reply.send(None).ok();
+            self.reply.sender.send(None).ok();
             return None;
         }
         Some(self)
@@ -120,6 +117,6 @@ impl KeyedRequest {
     }
 
     pub fn send_outcome(self, outcome: Outcome) {
-        self.reply.send(Some(outcome)).ok();
+        self.reply.sender.send(Some(outcome)).ok();
     }
 }

@@ -98,18 +98,6 @@ impl Client {
         }
     }
 
-    /// Whether this member has committed each of `keys`. That is true for every key that was acknowledged before
-    /// the call, within the retention period.
-    pub async fn find_committed_keys(
-        &self,
-        keys: impl IntoIterator<Item = String>,
-    ) -> Result<Vec<bool>, Error> {
-        let member_id = self.get_member_id().await?;
-        let digests =
-            Vec::from_iter(keys.into_iter().map(|key| KeyDigest::compute(member_id, &key)));
-        Ok(self.find_key_sequences(&digests).await?.iter().map(Option::is_some).collect())
-    }
-
     /// Like [`Client::find_committed_keys`], and returns the sequence numbers.
     pub(crate) async fn find_key_sequences(
         &self,

@@ -14,10 +14,11 @@ use super::lookup::{Lookup, LookupLength};
 use super::pipeline::Pipeline;
 use super::recent_keys::RecentKeys;
 use super::repeats::resolve_repeats;
-use super::request::{KeyedEntry, KeyedRequest, RoundFailure, Stage};
+use super::request::{KeyedRequest, RoundFailure, Stage};
 use super::turns::{MAX_YIELD_DURATION, Turns};
 use crate::admission::AdmissionVerdict;
 use crate::clock::read_time;
+use crate::keyed::outcome::KeyedEntry;
 use crate::{
     AppendError, Client, CommittedEntry, EntryIdentity, Error, Rejection, StreamOptions,
     StreamWriter,
@@ -30,7 +31,7 @@ const FULL_ROUND_LENGTH: u32 = 64;
 
 type Requests = mpsc::UnboundedReceiver<KeyedRequest>;
 
-pub(super) struct Rounds {
+pub struct Rounds {
     client: Client,
     stream: StreamKey,
     waiting: VecDeque<KeyedRequest>,
@@ -73,10 +74,17 @@ impl Rounds {
         }
     }
 
-    /// Ends once all senders are dropped and every entry has its outcome.
-    pub async fn run(mut self, mut requests: Requests) {
+    /// Returns `None` once all senders are dropped and every entry has its outcome. Once the client knows the
+    /// activation of format version 3, it returns the entries without an outcome.
+    pub async fn run(mut self, requests: &mut Requests) -> Option<Vec<KeyedRequest>> {
         loop {
-            self.wait_for_overlap_or_outcomes(&mut requests).await;
+            if self.is_superseded() {
+                while let Some((request, outcome)) = self.pipeline.take_outcome().await {
+                    self.handle_outcome(request, outcome);
+                }
+                return Some(self.retried.into_iter().chain(self.waiting).collect());
+            }
+            self.wait_for_overlap_or_outcomes(requests).await;
             if self.pipeline.is_empty() {
                 if std::mem::take(&mut self.pipeline.must_drain)
                     || !self.turns.allows_overlap(self.has_backlog)
@@ -93,8 +101,7 @@ impl Rounds {
                 let retried = std::mem::take(&mut self.retried);
                 self.requeue_requests(retried);
                 if self.waiting.is_empty() {
-                    let Some(request) = requests.recv().await else { return };
-                    self.waiting.push_back(request);
+                    self.waiting.push_back(requests.recv().await?);
                 }
                 if let Some(wait) = self.turns.take_yield_duration() {
                     self.recent_keys.clear();
@@ -102,12 +109,19 @@ impl Rounds {
                 }
             }
             self.waiting.extend(std::iter::from_fn(|| requests.try_recv().ok()));
+            if self.is_superseded() {
+                continue;
+            }
             let round = self.take_round();
             self.schedule_next_round(round.len());
             if !round.is_empty() {
                 self.run_round(round).await;
             }
         }
+    }
+
+    fn is_superseded(&self) -> bool {
+        self.client.cluster().get_committee().find_keyed_streams().is_some()
     }
 
     /// Returns once the pipeline is empty, or a round is due that may follow those in it.
@@ -221,6 +235,8 @@ impl Rounds {
         let own_start = own_start.or(self.known_length.filter(|_| !self.pipeline.is_empty()));
         let started_at = Instant::now();
         let lookup = match self.look_up_round(&round, own_start).await {
+            // A later use of a key may be on another stream.
+            _ if self.is_superseded() => return self.requeue_requests(round),
             Ok(lookup) => lookup,
             Err(error) => return self.fail_requests(round, &error),
         };
@@ -308,6 +324,7 @@ impl Rounds {
             match verdict {
                 AdmissionVerdict::Admitted => admitted.push(request),
                 AdmissionVerdict::Repeat { sequence } => repeats.push((sequence, request)),
+                AdmissionVerdict::RepeatedKey => self.retried.push(request),
                 AdmissionVerdict::Rejected(violation) => {
                     request.send_outcome(Err(Rejection::from(violation).into()))
                 }

@@ -3,12 +3,15 @@
 use futures::{StreamExt, stream};
 use nuvale_types::StreamKey;
 
-use super::request::{KeyedEntry, KeyedRequest};
+use super::request::KeyedRequest;
 use crate::clock::read_time;
+use crate::keyed::outcome::KeyedEntry;
 use crate::read::CertificateChoice;
 use crate::{AppendError, Client, CommittedEntry, Error, Rejection};
 
 const MAX_CONCURRENT_READS: usize = 8;
+/// A further read costs more than this many entries between two repeats.
+const MAX_GAP: u64 = 32;
 
 /// Compares each request with the entry at its sequence number.
 pub(super) async fn resolve_repeats(
@@ -19,7 +22,7 @@ pub(super) async fn resolve_repeats(
     repeats.sort_by_key(|(sequence, _)| *sequence);
     let mut runs = Vec::<Vec<(u64, KeyedRequest)>>::new();
     for repeat in repeats {
-        match runs.last_mut().filter(|run| run[run.len() - 1].0 + 1 >= repeat.0) {
+        match runs.last_mut().filter(|run| run[run.len() - 1].0 + MAX_GAP >= repeat.0) {
             Some(run) => run.push(repeat),
             None => runs.push(vec![repeat]),
         }
