@@ -8,3 +8,88 @@
 2. What delays the slowest 1%, and what happens in the seconds whose p99 is twice the usual one: the ledger's periodic work, TCP, or a machine's pause?
 3. What does each change to those causes gain alone, and does it hold in an overload and an outage?
 4. What is the p99 of a healthy minute with 31 and with 100 nodes?
+
+## Method
+
+Seven nodes and six generators, each on a virtual machine with 8 cores and IFMA, ran 150,000 appends a second from 400 members with Zipf rates on 4,000 connections. The sites have 3, 2 and 2 nodes, two generators each, and round trips of 3, 10 and 10 ms.
+A user-space tunnel carries the traffic, and the machines share their hosts with others. `break_down_time.py` made the tables. Its trace needed three repairs at this size:
+
+- It did not distinguish a member's ten streams.
+- Clocks drift apart by up to 3 ms in two minutes, which made the least hop negative and moved 2 ms from one hop to the opposite one. The offset is now interpolated.
+- It had no event for the node's reply.
+
+## The table of 09b6eb2c
+
+One run of 120 s on each network, on different machines. Each had 18 million appends, and none failed.
+
+| | LAN | Sites |
+|---|---|---|
+| p50 / p99 in ms | 42.6 / 113 | 40.8 / 127 |
+| **The limit** | **6.2** | **9 / 16** |
+| The median second's p99 | 85 | 71 |
+| Seconds with p99 under 50; over 100 | 1; 38 | 0; 30 |
+
+The limit is counted [as before](time-breakdown.md#time-and-limit): six times the least hop of the median pair, which was 0.86 ms on the LAN, a counter write of 0.8 ms, and 0.2 ms of signatures and hashes. It has no queue and no batching.
+With the 1.5 ms that a hop typically takes on idle machines, it is 11 ms.
+
+| Step, mean in ms | LAN: middle half | Slowest 1% | Sites: middle half | Slowest 1% |
+|---|---|---|---|---|
+| **The client queues, groups and signs** | **12.3** | **46.7** | **11.2** | **46.8** |
+| Wait before a hedge or a move, or an answer from another node's batch | 0 | 16.9 | 0 | 1.3 |
+| Hop to the origin, and its next turn | 4.2 | 10.4 | 5.3 | 20.3 |
+| The origin verifies and batches | 1.2 | 2.4 | 0.8 | 1.1 |
+| Hop to the leader, which verifies | 4.0 | 19.3 | 4.5 | 23.9 |
+| Wait for a proposal | 2.5 | 3.0 | 2.3 | 6.6 |
+| Hop to the voter | 2.8 | 5.3 | 2.3 | 7.1 |
+| The last batch, and validation | 1.3 | 8.9 | 0.6 | 3.8 |
+| Log write | 2.4 | 3.3 | 1.3 | 2.4 |
+| Wait for the lock, and for the previous vote | 2.6 | 2.6 | 3.4 | 3.8 |
+| Counter write | 2.0 | 2.7 | 1.0 | 1.5 |
+| Hop of the vote | 2.9 | 12.6 | 4.2 | 6.8 |
+| The certificate, or the origin's own copy | 0.2 | 7.2 | 0.2 | 1.0 |
+| Index | 0.6 | 2.0 | 0.4 | 0.9 |
+| The origin's reply | 0.8 | 2.9 | 0.5 | 1.4 |
+| Hop to the client, and its next turn | 3.3 | 9.2 | 3.4 | 30.4 |
+| The client verifies | 0.0 | 0.2 | 0.0 | 0.7 |
+| **Total** | **42.9** | **155.9** | **41.3** | **160.0** |
+
+When the fourth, the sixth and the last of the seven nodes had finished: the median / p99 in ms over all blocks. The first row counts from a batch's sending, and the others from the proposal's.
+
+| Phase | LAN: half | 90% | Last | Sites: half | 90% | Last |
+|---|---|---|---|---|---|---|
+| Batch verified | 5.1 / 14 | 7.8 / 24 | 12.7 / 90 | 4.6 / 14 | 7.5 / 18 | 9.6 / 45 |
+| Proposal received | 2.3 / 6 | 4.2 / 14 | 7.7 / 53 | 1.9 / 9 | 4.8 / 11 | 6.1 / 30 |
+| Block validated | 3.2 / 9 | 5.9 / 28 | 11.9 / 121 | 2.6 / 10 | 5.4 / 13 | 7.2 / 44 |
+| Log durable | 4.9 / 13 | 9.1 / 40 | 18.6 / 138 | 3.6 / 11 | 6.6 / 22 | 9.0 / 85 |
+| Locked | 6.5 / 16 | 8.2 / 21 | 12.0 / 61 | 6.6 / 17 | 8.6 / 19 | 9.5 / 39 |
+| Voted | 8.7 / 21 | 13.4 / 50 | 25.8 / 162 | 7.8 / 18 | 9.9 / 30 | 12.3 / 109 |
+| Committed | 13.0 / 34 | 14.9 / 42 | 20.4 / 151 | 12.6 / 25 | 13.9 / 28 | 15.0 / 58 |
+| Clients answered | 14.2 / 36 | 16.5 / 46 | 22.7 / 164 | 13.4 / 27 | 14.7 / 30 | 16.0 / 63 |
+
+| Machines | Computing | Sending | Stolen | Idle | Paused | Disk busy | Sent MB/s |
+|---|---|---|---|---|---|---|---|
+| LAN, five nodes | 12 to 14% | 24 to 26% | 6 to 20% | 42 to 56% | 0 to 2% | 26 to 40% | 55 to 164 |
+| LAN, the two that were last in 64% to 71% of each phase | 11 to 14% | 22% | **27%** | 37 to 39% | **5 to 8%** | 39 to 48% | 2 and 56 |
+| LAN, the generators | 9 to 15% | 13 to 18% | 2 to 18% | 55 to 74% | 0 to 3% | | 16 |
+| Sites, six nodes | 12 to 15% | 22 to 29% | 1 to 10% | 52 to 59% | 0 to 1% | 21 to 36% | 22 to 183 |
+| Sites, the node that was last most often | 9% | 20% | **29%** | 42% | **6%** | 39% | 12 |
+| Sites, the generators | 10 to 13% | 12 to 17% | 4 to 26% | 47 to 73% | 0 to 7% | | 16 |
+
+[The columns](time-breakdown.md#what-the-machines-did) are as before. No thread of the ledger used more than 36% of a core. The tunnel has one main thread, which used 68% of a core on one busy node.
+
+## The slow seconds
+
+I listed every message, write and reply that took over 35 ms, merged them into episodes per link or machine, and set them beside each quarter of a second that had many appends above 90 ms.
+
+| Cause | Evidence |
+|---|---|
+| **The client's group interval repeats every stall** | It was the longest step of 37% and 41% of the slowest 1%, with medians of 92 and 66 ms on machines without a pause. The interval follows the commit latency, so the quarter second after a stall is as slow as the stall. Without that step, the runs have 30 / 84 and 29 / 94 |
+| **One direction of one link is slow for 200 ms** | About 40 times in 120 s on the LAN, between machines without a pause. Its messages are then 60 to 240 ms late, mostly on the control and the payload connection together. On one link this began at 81.80, 92.00 and 102.21 s. That period of 10.2 s is BBR's: the machines' default congestion control sends four packets per round trip for 200 ms, every 10 s. The ledger's sockets use CUBIC, so it must be the tunnel's connection |
+| **A starved leader** | Across sites, the first two leaders lost 2.0 to 3.4 cores each, for 7 and 29 s. Without the group, those 40 s had a median of 35 to 49 ms and a p99 of 99 to 152, and the 80 s after them 22 to 30 and 39 to 51. Each had shed its writers, but led until its proposals were late enough for its followers to time out |
+| **A starved generator** | One lost 4.4 to 5.2 cores for 20 s. Its p99 was 137 ms without the group, against 76 to 86 for the others |
+
+Wrong guesses:
+
+- **The ledger's periodic work.** In the two runs, with 20 GB per node and so dozens of new segments, snapshots and flushes, the index took over 35 ms three times, and a reply never. Seven episodes of a slow log on a machine without a pause
+  hit one node at a time, at no common period or size, and none made a slow quarter second: an origin answers without its own write.
+- **The ledger's TCP connections.** A node retransmitted 3 of its 111,000 segments a second. The congestion windows had 34 to 70 segments of 60 kB, with at most 5 in flight.
