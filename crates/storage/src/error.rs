@@ -65,6 +65,8 @@ pub enum StorageError {
     IncompleteTimeIndex,
     #[error("the node has not indexed the envelopes of this part of the ledger: ask another node")]
     IncompleteEnvelopeIndex,
+    #[error("the node has not indexed all idempotency keys that may count: ask another node")]
+    IncompleteKeyIndex,
     #[error("block {height} of epoch {epoch} is damaged until repaired: read from another node")]
     DamagedBlock { epoch: Epoch, height: Height },
     #[error("page {page} of {path} is damaged until rebuilt: read from another node")]

@@ -16,6 +16,7 @@ use crate::file::{self, PAGE_BYTES};
 use crate::file_id::{FileId, get_file_pages, split_by_file};
 use crate::index::{IndexFiles, IndexState, TableId};
 use crate::layout::LogPart;
+pub use crate::ledger::GeneratedKeyIndex;
 use crate::log::SegmentDirectory;
 use crate::snapshot::{SEGMENTS_PER_SNAPSHOT, Snapshot, SnapshotWriter};
 use crate::{LogOffset, StorageOptions};

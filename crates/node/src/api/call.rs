@@ -314,7 +314,12 @@ fn find_role<Role: CallerRole>(served: &ServedLedger, caller: &Caller) -> Result
 
 /// The cause goes to the node's log. It names files, which are no concern of a client.
 fn convert_storage_error(error: StorageError) -> Status {
-    if matches!(error, StorageError::MissingHistory | StorageError::IncompleteEnvelopeIndex) {
+    if matches!(
+        error,
+        StorageError::MissingHistory
+            | StorageError::IncompleteEnvelopeIndex
+            | StorageError::IncompleteKeyIndex
+    ) {
         return Status::unavailable(error.to_string());
     }
     tracing::warn!(%error, "cannot read the ledger");

@@ -51,27 +51,28 @@ pub async fn look_up_keys(
     if call.served.committed_size.get_size() < min_size {
         call.wait_for_size(proto::Freshness { min_size, wait_ms, ..Default::default() }).await?;
     }
-    // I1: the size and the epoch are of one instant, which precedes the search.
-    let (size, epochs) = call.served.ledger.get_size_and_epochs();
-    if epochs.current().genesis_block().digest.0[..] != request.genesis_digest {
-        let other_epoch = Some(epochs.current().epoch().0);
-        return Ok(proto::LookUpKeysResponse { other_epoch, ..Default::default() });
-    }
-    let (Position(start), key_count) = (epochs.get_member_start(member_id), digests.len());
+    let (genesis_digest, key_count) = (request.genesis_digest, digests.len());
     let read = move |reader: LedgerReader<'_>| {
-        reader.look_up_keys(member_id, &digests, start.min(size)..size, client_time_ms)
-    };
-    let mut response = proto::LookUpKeysResponse { size, ..Default::default() };
-    for (key_index, outcome) in (0..).zip(run_lookup(&call, key_count, read).await?) {
-        match outcome {
-            KeyOutcome::Absent => {}
-            KeyOutcome::Used(Position(position)) => {
-                response.last_uses.push(proto::KeyUse { key_index, position });
-            }
-            KeyOutcome::Unknown => response.unknown_key_indexes.push(key_index),
+        // I1: the size and the epoch are of one instant, which precedes the search.
+        let (size, epochs) = reader.ledger().get_size_and_epochs();
+        if epochs.current().genesis_block().digest.0[..] != genesis_digest {
+            let other_epoch = Some(epochs.current().epoch().0);
+            return Ok(proto::LookUpKeysResponse { other_epoch, ..Default::default() });
         }
-    }
-    Ok(response)
+        let mut response = proto::LookUpKeysResponse { size, ..Default::default() };
+        let outcomes = reader.look_up_keys(member_id, &digests, 0..size, client_time_ms)?;
+        for (key_index, outcome) in (0..).zip(outcomes) {
+            match outcome {
+                KeyOutcome::Absent => {}
+                KeyOutcome::Used(Position(position)) => {
+                    response.last_uses.push(proto::KeyUse { key_index, position });
+                }
+                KeyOutcome::Unknown => response.unknown_key_indexes.push(key_index),
+            }
+        }
+        Ok(response)
+    };
+    run_lookup(&call, key_count, read).await
 }
 
 /// Returns the head, and a size of the ledger that includes it.

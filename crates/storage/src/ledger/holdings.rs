@@ -59,9 +59,13 @@ impl Holdings {
         self.iter_ranges(holding).next().is_some()
     }
 
+    /// Ascending and disjoint.
+    pub(super) fn list_positions(&self, holding: Holding) -> Vec<Range<u64>> {
+        merge_ranges(self.iter_ranges(holding).map(|it| it.positions.clone()))
+    }
+
     pub fn count_entries(&self, holding: Holding) -> u64 {
-        let positions = merge_ranges(self.iter_ranges(holding).map(|it| it.positions.clone()));
-        positions.iter().map(|range| range.end - range.start).sum()
+        self.list_positions(holding).iter().map(|range| range.end - range.start).sum()
     }
 
     pub(super) fn iter_unreadable_ranges(&self) -> impl Iterator<Item = &HoldingRange> {

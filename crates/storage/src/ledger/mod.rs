@@ -8,16 +8,19 @@ mod boundaries;
 mod certificates;
 mod challenge;
 mod check;
+mod commit_backlog;
 mod correction;
 mod derived_snapshot;
 mod destroyed_blocks;
 mod durable_size;
 mod entries;
 mod envelope_index;
+mod envelope_indexer;
 mod gap_repair;
 mod history;
 mod holdings;
 mod holdings_scan;
+mod key_index;
 mod pacer;
 mod payloads;
 mod pending_repairs;
@@ -29,6 +32,7 @@ mod recent_batches;
 mod repair;
 mod repairer;
 mod replacement;
+mod run_file;
 mod scattered_entries;
 mod scrubber;
 mod splitter;
@@ -57,12 +61,16 @@ pub use certificates::CertifiedGroup;
 pub use challenge::SampledAnswer;
 use durable_size::DurableSize;
 pub use entries::Leaf;
-pub use envelope_index::{EntrySelector, KeyOutcome};
-use envelope_index::{EnvelopeIndex, KeyWindow};
+pub use envelope_index::EntrySelector;
+use envelope_index::EnvelopeIndex;
 pub(crate) use history::History;
 pub use history::HistoryStatus;
 pub use holdings::{Holding, HoldingRange, Holdings};
 pub use holdings_scan::HistoryScan;
+use key_index::KeyIndex;
+pub use key_index::KeyOutcome;
+#[cfg(feature = "fixtures")]
+pub use key_index::generated::GeneratedKeyIndex;
 use pending_repairs::{PendingRepair, RepairList};
 pub use reader::LedgerReader;
 use recent_batches::RecentBatches;
@@ -74,7 +82,7 @@ pub use verifier::{CopyVerifier, VerificationError, VerificationProgress};
 pub use writer::LedgerWriter;
 
 use crate::evidence::EvidenceFiles;
-use crate::file_id::FileId;
+use crate::file_id::{FileId, INDEX_DIRECTORY};
 use crate::index::{Index, IndexFiles, TableId};
 use crate::layout::LogPart;
 use crate::log::{Log, LogOffset};
@@ -106,9 +114,9 @@ pub struct Ledger {
     /// By epoch and height.
     header_cache: Arc<Cache<(Epoch, u64), Header>>,
     times: LedgerTimes,
-    /// Unused in a part of the history, like `key_window`.
+    /// Unused in a part of the history, like `keys`.
     envelopes: EnvelopeIndex,
-    key_window: KeyWindow,
+    keys: KeyIndex,
     recent_batches: BargingRwLock<RecentBatches>,
     damaged_blocks: Mutex<BTreeSet<(Epoch, Height)>>,
     damaged_pages: Mutex<BTreeSet<(TableId, u64)>>,
@@ -151,12 +159,13 @@ impl Ledger {
             }
             None => (Cache::new(CACHED_PAGE_COUNT).into(), Cache::new(CACHED_HEADER_COUNT).into()),
         };
+        let key_directory = log.space.directory.join(INDEX_DIRECTORY).join("keys");
         Self {
+            keys: KeyIndex::new(key_directory, index.size(), index.epochs.get_envelope_format()),
             log,
             history,
             durable_size: Mutex::new(DurableSize::new(index.size())),
             envelopes: EnvelopeIndex::new(index.size(), index.epochs.get_envelope_format()),
-            key_window: KeyWindow::default(),
             index: BargingRwLock::new(index),
             files,
             snapshot_bounds: Mutex::new(snapshot_bounds),

@@ -150,7 +150,7 @@ fn scrub_local_files(
     {
         let scrubber = Scrubber { ledger };
         scrubber.check_retained_files()?;
-        total_bytes += ledger.envelopes.count_run_bytes();
+        total_bytes += ledger.envelopes.count_run_bytes() + ledger.keys.count_run_bytes();
         for file in scrubber.skip_failure(scrubber.list_files())?.unwrap_or_default() {
             total_bytes += ledger.tiers().find_local_bytes(file).ok().flatten().unwrap_or(0);
             files.push((ledger, file));
@@ -173,6 +173,8 @@ fn scrub_local_files(
     }
     for ledger in stores {
         let result = ledger.envelopes.scrub_runs(|byte_count| limit_rate(ledger, byte_count));
+        Scrubber { ledger }.skip_failure(result)?;
+        let result = ledger.keys.scrub_runs(|byte_count| limit_rate(ledger, byte_count));
         Scrubber { ledger }.skip_failure(result)?;
     }
     for mut status in stores.iter().map(|store| store.status.lock()) {

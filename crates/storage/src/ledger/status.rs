@@ -31,6 +31,10 @@ pub struct StorageStatus {
     pub scrub_bytes_per_second: u64,
     /// Whether a write is waiting for disk space.
     pub is_disk_full: bool,
+    /// The entries that may have a live idempotency key, and that the key index lacks outside the signed losses.
+    pub unindexed_entry_count: u64,
+    /// The records in the key index's runs.
+    pub indexed_key_count: u64,
     pub archive: Option<ArchiveStatus>,
     /// Set if the node has joined from a snapshot, or lacks lost blocks.
     pub history: Option<HistoryStatus>,
@@ -51,6 +55,8 @@ impl Ledger {
             damaged_file_count,
             unreadable_page_total: self.tiers().disk.get_unreadable_page_count(),
             is_disk_full: self.space().is_exhausted(),
+            unindexed_entry_count: self.count_unindexed_entries(),
+            indexed_key_count: self.keys.count_records(),
             archive: self.tiers().archive.as_ref().map(|archive| archive.get_status()),
             history: self.find_history_status(),
             ..totals

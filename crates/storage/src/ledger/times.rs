@@ -82,7 +82,7 @@ impl LedgerReader<'_> {
     }
 
     /// The first position of `run` whose block time is at least `time_ms`, or its end.
-    fn find_first_position(self, run: &Run, time_ms: u64) -> Result<u64, StorageError> {
+    pub(super) fn find_first_position(self, run: &Run, time_ms: u64) -> Result<u64, StorageError> {
         if time_ms <= run.first_ms || run.positions.is_empty() {
             return Ok(run.positions.start);
         }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::Ledger;
 use super::archiver::{ArchivedPart, start_archiver};
-use super::envelope_index::EnvelopeIndexer;
+use super::envelope_indexer::EnvelopeIndexer;
 use super::pending_snapshots::PendingSnapshots;
 use super::repairer::start_repairer;
 use super::scrubber::{start_archive_scrubbers, start_scrubbers};

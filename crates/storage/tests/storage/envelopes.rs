@@ -158,10 +158,9 @@ fn damage_to_any_page_of_a_run_is_refused_and_then_repaired() {
     let mut node = TestNode::open(directory.path(), build_flushing_options());
     commit_with_runs(&mut node, &history, directory.path());
     drop(node);
-    let damages: [fn(&Path); 5] = [
+    let damages: [fn(&Path); 4] = [
         |path| flip_bit(path, 40),
         |path| flip_bit(path, 4096 + 40),
-        |path| flip_bit(path, 8192 + 40),
         |path| fs::File::options().write(true).open(path).unwrap().set_len(5000).unwrap(),
         |path| fs::remove_file(path).unwrap(),
     ];
@@ -185,7 +184,7 @@ fn the_scrubber_finds_damage_that_no_search_reads() {
     commit_with_runs(&mut node, &history, directory.path());
     let path = &list_run_files(directory.path())[3];
     let intact = fs::read(path).unwrap();
-    flip_bit(path, 8192 + 40);
+    flip_bit(path, 4096 + 40);
     wait_until("the run is derived again", || fs::read(path).is_ok_and(|bytes| bytes == intact));
 }
 
@@ -348,8 +347,9 @@ fn a_search_reads_no_entry_of_another_member() {
         EntrySelector::Reference { reference: "reference".into(), party: Some(MemberId(0)) };
     let count_entries =
         || node.storage.ledger.get_reader().count_selected_entries(&selector, 0..80, 1);
-    wait_until("the run is loaded", || {
+    wait_until("the runs are loaded", || {
         node.storage.ledger.get_reader().list_inbox_positions(MemberId(0), 0..80, 1).is_ok()
+            && node.storage.ledger.get_status().unindexed_entry_count == 0
     });
     let segment_path = get_segment_path(directory.path(), 0);
     overwrite_bytes(

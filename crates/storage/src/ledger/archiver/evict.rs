@@ -87,9 +87,10 @@ impl Evictor {
                 EvictionPermission::AwaitingListing => break,
             }
             if self.find_fault(ledger, file)?.is_none() {
-                // Otherwise a start after a crash would need the archive for the headers of `archived`.
+                // Otherwise a start after a crash would need the archive for the headers and the keys of `archived`.
                 if evicted_count == 0 {
                     ledger.save_time_index();
+                    ledger.save_key_index();
                 }
                 self.remove_local_file(ledger, file)?;
                 (local_bytes, evicted_count) = (local_bytes - file_bytes, evicted_count + 1);

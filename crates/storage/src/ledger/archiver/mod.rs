@@ -271,7 +271,8 @@ impl Archiver {
         }
         let local_files = self.list_local_files(bounds)?;
         let local_bytes = local_files.iter().map(|(_, bytes)| bytes).sum::<u64>()
-            + self.ledger.envelopes.count_run_bytes();
+            + self.ledger.envelopes.count_run_bytes()
+            + self.ledger.keys.count_run_bytes();
         let (archived, mut backlog): (Vec<_>, Vec<_>) =
             local_files.into_iter().partition(|(file, _)| self.archive.contains(*file));
         backlog.retain(|(file, _)| self.is_final(*file, bounds));

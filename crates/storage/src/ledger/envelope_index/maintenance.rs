@@ -1,36 +1,31 @@
 //! The thread that loads, writes, merges and repairs the runs. No failure of it stops the node: a search
 //! that needs an uncovered position is refused.
 
-use std::fs;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use nuvale_types::{Digest, StreamKey};
+use nuvale_types::StreamKey;
 
 use super::memtable::Memtable;
-use super::merge::{FINAL_POSTING_COUNT, Merge, select_merged_runs};
-use super::page::RunVersion;
-use super::run::{Run, parse_run_path};
+use super::merge::{FINAL_POSTING_COUNT, Merge};
+use super::run::Run;
 use super::run_writer::RunWriter;
 use crate::StorageError;
-use crate::error::IoContext;
-use crate::file::{self, PAGE_BYTES};
 use crate::file_id::INDEX_DIRECTORY;
 use crate::ledger::pacer::{BACKGROUND_READ_BYTES, StopSignal};
+use crate::ledger::run_file::{self, select_merged_runs};
 use crate::ledger::{Leaf, Ledger};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// After a failure, which may be that of an unreachable archive.
-pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A memtable becomes a run at this many postings or positions, which bounds what a restart reads again.
 const FLUSH_COUNT: usize = 1 << 19;
 const MERGE_STEP_POSTINGS: usize = 1 << 16;
-/// The filters of the newest 16 million keys stay in memory, because every new key probes them.
-const MAX_RESIDENT_FILTER_BYTES: usize = 32 << 20;
 
-pub(super) struct Maintenance {
+pub(in crate::ledger) struct Maintenance {
     ledger: Arc<Ledger>,
     /// All parts of the log share it, so a join keeps the runs.
     directory: PathBuf,
@@ -64,13 +59,8 @@ impl Maintenance {
 
     pub fn run(mut self, stop: &StopSignal) {
         type Step = fn(&mut Maintenance) -> Result<bool, StorageError>;
-        let steps: [Step; 5] = [
-            Self::flush_if_due,
-            Self::remove_runs,
-            Self::select_resident_filters,
-            Self::fill_gap,
-            Self::merge_runs,
-        ];
+        let steps: [Step; 4] =
+            [Self::flush_if_due, Self::remove_runs, Self::fill_gap, Self::merge_runs];
         let (mut retry_times, mut delay) = (steps.map(|_| Instant::now()), Duration::ZERO);
         while stop.sleep(delay).is_ok() {
             delay = POLL_INTERVAL;
@@ -103,41 +93,9 @@ impl Maintenance {
         }
     }
 
-    fn compute_root(&self, size: u64) -> Result<Digest, StorageError> {
-        Ok(self.ledger.get_reader().compute_checkpoint(size)?.root)
-    }
-
-    /// Keeps the runs of a prefix of the present log, and durably removes all others before any is written. So
-    /// the directory never has runs of two histories, and the root of the last run vouches for the earlier ones.
     fn load_runs(&mut self) -> Result<(), StorageError> {
-        let mut paths = match file::list_directory(&self.directory) {
-            Err(error) if error.is_not_found() => Vec::new(),
-            paths => paths?,
-        };
-        // The directory may be a mount point with `lost+found`, or have files of other programs.
-        paths.retain(|path| parse_run_path(&path.with_extension("run")).is_some());
-        let mut candidates = Vec::new();
-        for path in &paths {
-            candidates.extend(Run::open(path)?);
-        }
-        // A crash may have left the inputs of a merge beside its result.
-        candidates.sort_unstable_by_key(|run| (run.positions.end, u64::MAX - run.positions.start));
-        let mut runs = Vec::<Arc<Run>>::new();
-        let mut end = self.ledger.envelopes.tables.read().active.positions.start;
-        for run in candidates.into_iter().rev() {
-            let has_root = || match self.compute_root(run.positions.end) {
-                Err(StorageError::MissingHistory) => Ok(false),
-                root => root.map(|root| root == run.header.root),
-            };
-            if run.positions.end <= end && (!runs.is_empty() || has_root()?) {
-                end = run.positions.start;
-                runs.push(run.into());
-            }
-        }
-        runs.reverse();
-        for path in paths.iter().filter(|path| runs.iter().all(|run| run.path != **path)) {
-            file::remove_file(path)?;
-        }
+        let size = self.ledger.envelopes.tables.read().active.positions.start;
+        let runs = self.ledger.load_runs(&self.directory, size, Run::open)?;
         let mut tables = self.ledger.envelopes.tables.write();
         tables.runs = runs.into();
         tables.update_gaps();
@@ -145,38 +103,20 @@ impl Maintenance {
         Ok(())
     }
 
-    /// The log's reserve stays free.
-    fn check_space(&self, byte_count: u64) -> Result<(), StorageError> {
-        let spare_bytes = self.ledger.space().find_spare_bytes(1);
-        let has_space = spare_bytes.is_none_or(|spare_bytes| spare_bytes >= byte_count as i64);
-        has_space
-            .then_some(())
-            .ok_or(std::io::ErrorKind::StorageFull)
-            .context("keep a reserve in", &self.directory)
-    }
-
     fn write_memtable(&mut self, memtable: &Memtable) -> Result<(), StorageError> {
-        self.check_space(0)?;
-        let (postings, root) =
-            (memtable.list_sorted_postings(), self.compute_root(memtable.positions.end)?);
-        let key_count = postings.iter().filter_map(|it| it.term.find_key_hash()).count() as u64;
-        let mut writer =
-            RunWriter::create(&self.directory, memtable.positions.clone(), root, key_count)?;
-        postings.into_iter().try_for_each(|posting| writer.push_posting(posting))?;
-        let run = writer.finish()?;
-        run.set_filter_residency(true)?;
-        self.install_run(run);
+        self.ledger.check_run_space(0)?;
+        let root = self.ledger.get_reader().compute_checkpoint(memtable.positions.end)?.root;
+        let mut writer = RunWriter::create(&self.directory, memtable.positions.clone(), root)?;
+        memtable.list_sorted_postings().into_iter().try_for_each(|it| writer.push_posting(it))?;
+        self.install_run(writer.finish()?);
         Ok(())
     }
 
     /// Replaces the runs and the frozen memtable within the positions of `run`.
     fn install_run(&mut self, run: Run) {
         let mut tables = self.ledger.envelopes.tables.write();
-        let frozen = tables.frozen.take_if(|memtable| memtable.positions == run.positions);
-        let runs = Arc::make_mut(&mut tables.runs);
-        let [start, end] = [run.positions.start, run.positions.end]
-            .map(|position| runs.partition_point(|it| it.positions.start < position));
-        self.replaced_runs.extend(runs.splice(start..end, [run.into()]));
+        let frozen = tables.frozen.take_if(|memtable| memtable.positions == run.file.positions);
+        self.replaced_runs.extend(run_file::insert_run(Arc::make_mut(&mut tables.runs), run));
         tables.update_gaps();
         drop((tables, frozen));
     }
@@ -203,52 +143,24 @@ impl Maintenance {
         Ok(true)
     }
 
-    fn select_resident_filters(&mut self) -> Result<bool, StorageError> {
-        let (runs, mut filter_bytes) = (self.ledger.envelopes.tables.read().runs.clone(), 0);
-        for run in runs.iter().rev() {
-            filter_bytes += run.get_filter_bytes();
-            run.set_filter_residency(filter_bytes <= MAX_RESIDENT_FILTER_BYTES)?;
-        }
-        Ok(false)
-    }
-
     /// The positions of a damaged run become a gap.
     fn remove_runs(&mut self) -> Result<bool, StorageError> {
         let runs = self.ledger.envelopes.tables.read().runs.clone();
-        for run in runs.iter().filter(|run| run.is_damaged()) {
-            tracing::warn!(path = ?run.path, "found damage: deriving the run again from the log");
-            self.merges.retain(|merge| !merge.positions.contains(&run.positions.start));
-            // At once, because its replacement may get the same name.
-            file::remove_file(&run.path)?;
-            self.ledger.status.lock().found_damage_total += 1;
+        for run in runs.iter().filter(|run| run.file.is_damaged()) {
+            self.merges.retain(|merge| !merge.positions.contains(&run.file.positions.start));
+            self.ledger.remove_damaged_run(&run.file)?;
             let mut tables = self.ledger.envelopes.tables.write();
             Arc::make_mut(&mut tables.runs).retain(|other| !Arc::ptr_eq(other, run));
             tables.update_gaps();
         }
-        for run in self.replaced_runs.extract_if(.., |run| Arc::strong_count(run) == 1) {
-            // The next start removes what remains.
-            fs::remove_file(&run.path).ok();
-        }
+        run_file::remove_unused_runs(&mut self.replaced_runs);
         Ok(false)
     }
 
-    /// The newest uncovered range that the log can supply. Idempotency keys need the newest positions.
     fn select_gap(&self) -> Option<Range<u64>> {
         let first_position = self.ledger.envelopes.get_format().find_start()?.0;
-        let mut gaps = self.ledger.envelopes.tables.read().gaps.clone();
-        gaps.retain(|gap| gap.end > first_position);
-        let missing_ranges =
-            if gaps.is_empty() { Vec::new() } else { self.ledger.list_history_gaps() };
-        gaps.into_iter().rev().find_map(|gap| {
-            let (start, mut end) = (gap.start.max(first_position), gap.end);
-            for missing in missing_ranges.iter().rev() {
-                if missing.end.max(start) < end {
-                    return Some(missing.end.max(start)..end);
-                }
-                end = end.min(missing.start);
-            }
-            (start < end).then_some(start..end)
-        })
+        let gaps = self.ledger.envelopes.tables.read().gaps.clone();
+        self.ledger.select_readable_gap(&gaps, first_position)
     }
 
     /// Reads one page of a gap from the log.
@@ -283,25 +195,30 @@ impl Maintenance {
     fn merge_runs(&mut self) -> Result<bool, StorageError> {
         let runs = self.ledger.envelopes.tables.read().runs.clone();
         let is_available = |run: &Arc<Run>| {
-            run.version == RunVersion::FullTerms
+            !run.has_short_terms()
                 && run.header.posting_count < FINAL_POSTING_COUNT
-                && self.merges.iter().all(|merge| !merge.positions.contains(&run.positions.start))
+                && self
+                    .merges
+                    .iter()
+                    .all(|merge| !merge.positions.contains(&run.file.positions.start))
         };
         // A crash may lose the last commits, and with them the last run. That must not be a long one.
         let sequences = runs[..runs.len().saturating_sub(1)].chunk_by(|left, right| {
-            left.positions.end == right.positions.start && is_available(left) && is_available(right)
+            left.file.positions.end == right.file.positions.start
+                && is_available(left)
+                && is_available(right)
         });
         let inputs = sequences.rev().find_map(|runs| {
             let counts = Vec::from_iter(runs.iter().map(|run| run.header.posting_count));
             let inputs = &runs[select_merged_runs(&counts)?];
-            let page_count: u64 = inputs.iter().map(|run| run.header.page_count).sum();
-            self.check_space(2 * page_count * PAGE_BYTES as u64).is_ok().then_some(inputs)
+            let byte_count = 2 * run_file::count_run_bytes(inputs);
+            self.ledger.check_run_space(byte_count).is_ok().then_some(inputs)
         });
         if let Some(inputs) = inputs {
             self.merges.push(Merge::start(&self.directory, inputs)?);
         }
         let Some(mut merge) = self.merges.pop() else { return Ok(false) };
-        self.check_space(0)?;
+        self.ledger.check_run_space(0)?;
         match merge.merge_postings(MERGE_STEP_POSTINGS)? {
             true => self.install_run(merge.finish()?),
             false => self.merges.push(merge),

@@ -11,8 +11,8 @@ pub(super) struct Memtable {
     pub positions: Range<u64>,
     /// In the order of their positions, each with the index of the previous one that a search covers with it.
     postings: Vec<(Posting, Option<u32>)>,
-    /// By [`Term::get_search_start`].
-    last_indexes: HashMap<Term, u32>,
+    /// By group.
+    last_indexes: HashMap<u64, u32>,
 }
 
 impl Memtable {
@@ -50,8 +50,7 @@ impl Memtable {
     ) {
         let Some((fields, _)) = format.parse_entry(Position(position), stored) else { return };
         for term in iter_terms(stream, fields) {
-            let previous =
-                self.last_indexes.insert(term.get_search_start(), self.postings.len() as u32);
+            let previous = self.last_indexes.insert(term.group, self.postings.len() as u32);
             self.postings.push((Posting { term, position }, previous));
         }
     }
@@ -62,7 +61,7 @@ impl Memtable {
         terms: RangeInclusive<Term>,
         positions: Range<u64>,
     ) -> impl Iterator<Item = u64> {
-        let last_index = self.last_indexes.get(&terms.start().get_search_start()).copied();
+        let last_index = self.last_indexes.get(&terms.start().group).copied();
         let get_posting = |index: Option<u32>| Some(self.postings[index? as usize]);
         let last = get_posting(last_index.filter(|_| self.positions.start < positions.end));
         std::iter::successors(last, move |(_, previous)| get_posting(*previous))

@@ -7,36 +7,16 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use super::page;
 use super::posting::Posting;
 use super::run::Run;
 use super::run_writer::RunWriter;
 use crate::StorageError;
 use crate::file::PAGE_BYTES;
 
-/// A posting is written once more each time that its run becomes this many times longer.
-const MERGED_RUN_COUNT: usize = 8;
-/// Shorter runs count as equally long.
-const MIN_POSTING_COUNT: u64 = 1 << 12;
 /// A run of this many postings, about 1 GB, is final. That bounds the disk space of a merge, and the part of
 /// the log that the repair of one run reads.
 pub(super) const FINAL_POSTING_COUNT: u64 = 1 << 27;
 const READ_PAGE_COUNT: u64 = 32;
-
-/// The indexes of the runs to merge next, given the posting counts of adjacent runs. A *tier* reaches to the
-/// last run that is within a factor of 4 of the longest remaining one, so no short run stays between long ones.
-pub(super) fn select_merged_runs(posting_counts: &[u64]) -> Option<Range<usize>> {
-    let mut start = 0;
-    while let Some(longest) = posting_counts[start..].iter().max() {
-        let is_in_tier = |count: &u64| 4 * MIN_POSTING_COUNT.max(*count) > *longest;
-        let end = 1 + posting_counts.iter().rposition(is_in_tier).expect("the longest is in it");
-        if end - start >= MERGED_RUN_COUNT {
-            return Some(start..start + MERGED_RUN_COUNT);
-        }
-        start = end;
-    }
-    None
-}
 
 struct RunScanner {
     run: Arc<Run>,
@@ -49,9 +29,8 @@ impl RunScanner {
         while self.postings.len() == 0 && !self.unread_pages.is_empty() {
             let Range { start, end } = self.unread_pages;
             self.unread_pages.start = end.min(start + READ_PAGE_COUNT);
-            let bytes = self.run.read_pages(start..self.unread_pages.start)?;
-            let decode_page =
-                |content| page::iter_postings(self.run.version, content, self.run.positions.start);
+            let bytes = self.run.file.read_pages(start..self.unread_pages.start)?;
+            let decode_page = |content| self.run.iter_postings(content);
             self.postings =
                 Vec::from_iter(bytes.chunks(PAGE_BYTES).flat_map(decode_page)).into_iter();
         }
@@ -72,9 +51,8 @@ impl Merge {
     /// `runs` are adjacent, and have full terms.
     pub fn start(directory: &Path, runs: &[Arc<Run>]) -> Result<Self, StorageError> {
         let (first, last) = (&runs[0], &runs[runs.len() - 1]);
-        let positions = first.positions.start..last.positions.end;
-        let key_count = runs.iter().map(|run| run.header.key_count).sum();
-        let writer = RunWriter::create(directory, positions.clone(), last.header.root, key_count)?;
+        let positions = first.file.positions.start..last.file.positions.end;
+        let writer = RunWriter::create(directory, positions.clone(), last.header.root)?;
         let (mut scanners, mut heads) = (Vec::new(), BinaryHeap::new());
         for (index, run) in runs.iter().cloned().enumerate() {
             let (unread_pages, postings) = (run.get_tree_pages(), Default::default());
@@ -100,30 +78,5 @@ impl Merge {
 
     pub fn finish(self) -> Result<Run, StorageError> {
         self.writer.finish()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_run_count_and_the_rewrites_stay_logarithmic() {
-        let patterns: [fn(u64) -> u64; 3] =
-            [|_| 1 << 19, |index| index % 2 * 500_000, |index| (index * 7919 % 1000).pow(2)];
-        for get_count in patterns {
-            let (mut counts, mut rewritten_count, mut max_run_count) = (Vec::new(), 0, 0);
-            for index in 0..4096 {
-                counts.push(get_count(index));
-                while let Some(indexes) = select_merged_runs(&counts) {
-                    let sum: u64 = counts[indexes.clone()].iter().sum();
-                    counts.splice(indexes, [sum]);
-                    rewritten_count += sum;
-                }
-                max_run_count = max_run_count.max(counts.len());
-            }
-            assert!(max_run_count <= 42, "{max_run_count}");
-            assert!(rewritten_count <= 7 * counts.iter().sum::<u64>(), "{rewritten_count}");
-        }
     }
 }

@@ -1,16 +1,15 @@
-//! The pages of a run's file: one header, the pages of a Bloom filter over its keys, and a B-tree in post-order.
+//! The pages of a run's file: one header, and a B-tree in post-order. In a run of release 0.8.0, the pages of a
+//! Bloom filter over its keys precede the tree.
 
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::Digest;
-use nuvale_types::encoding::encode;
 
 use super::posting::{Posting, Term};
-use crate::file::{PAGE_BYTES, compute_checksum};
+use crate::file::PAGE_BYTES;
+use crate::ledger::run_file::{CONTENT_BYTES, RunVersion};
 
-/// A page ends with its checksum.
-pub(super) const CONTENT_BYTES: usize = PAGE_BYTES - 4;
 /// With 8 probes, a search for an absent key reads the tree of one run in 1,700.
 const FILTER_BITS_PER_KEY: u64 = 16;
 const FILTER_PROBE_COUNT: u32 = 8;
@@ -21,40 +20,20 @@ const TREE_HEADER_BYTES: usize = 3;
 /// of a leaf has up to three LEB128 numbers, which take less.
 const MAX_ITEM_BYTES: usize = 32;
 
-/// Part of every checksum, so that a run of an unknown version is derived again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum RunVersion {
-    /// Of release 0.8.0. A term is one number: see [`Term::from_short_bits`]. Such runs are only searched.
-    ShortTerms = 1,
-    FullTerms = 2,
-}
-
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct RunHeader {
-    /// Of the ledger's first `positions.end` leaves. It shows whether a run describes the present log.
     pub root: Digest,
     pub posting_count: u64,
+    /// 0 since release 0.9.0.
     pub key_count: u64,
     /// The last page is the root of the tree, if there is a posting.
     pub page_count: u64,
-}
-
-/// Covers the page's address too, so that a misplaced page is invalid.
-pub(super) fn compute_page_checksum(
-    version: RunVersion,
-    positions: &Range<u64>,
-    page: u64,
-    content: &[u8],
-) -> [u8; 4] {
-    let fields = (version as u32, positions.start, positions.end, page, compute_checksum(content));
-    compute_checksum(&encode(&fields)).to_le_bytes()
 }
 
 pub(super) fn get_filter_pages(key_count: u64) -> Range<u64> {
     1..1 + (key_count * FILTER_BITS_PER_KEY).div_ceil(FILTER_PAGE_BITS)
 }
 
-/// The page does not decrease with `key_hash`, so a merge holds one at a time.
 pub(super) fn get_filter_page(key_count: u64, key_hash: u64) -> u64 {
     let pages = get_filter_pages(key_count);
     pages.start + scale_hash(key_hash, pages.end - pages.start)
@@ -152,7 +131,7 @@ pub(super) fn find_child_page(
         RunVersion::ShortTerms => select_child(fields, count, |[bits, position, _]| {
             Posting { term: Term::from_short_bits(bits), position } <= posting
         }),
-        RunVersion::FullTerms => select_child(fields, count, |[group, party, position, _]| {
+        _ => select_child(fields, count, |[group, party, position, _]| {
             Posting { term: Term { group, party: party as u32 }, position } <= posting
         }),
     })
@@ -195,7 +174,7 @@ pub(super) fn iter_postings(
             (difference, RunVersion::ShortTerms) => {
                 (Term::from_short_bits(group + u64::from(party) + difference as u64), run_start)
             }
-            (number, RunVersion::FullTerms) => {
+            (number, _) => {
                 let group = group + (number - 1) as u64;
                 (Term { group, party: read_number() as u32 }, run_start)
             }

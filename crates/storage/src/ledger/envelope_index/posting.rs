@@ -6,11 +6,11 @@
 //! |---|---|---|
 //! | A member ID, times 2^16 | 0 | Recipient. It is exact, so counts need no entry |
 //! | `10`, 62 bits of a reference's hash | The sender or a recipient | Sender and recipient. A member's search so never meets another's entries |
-//! | `11`, 62 bits of a [`KeyDigest`] | The sender | Idempotency key on the keyed stream. No key of another member has that term |
+//! | `11`, 62 bits of a [`KeyDigest`] | 0 | Idempotency key, only in a run of release 0.8.0 |
 
 use std::ops::RangeInclusive;
 
-use nuvale_types::envelope::{EnvelopeFields, KEYED_STREAM_ID, KeyDigest};
+use nuvale_types::envelope::{EnvelopeFields, KeyDigest};
 use nuvale_types::{Digest, MemberId, StreamKey};
 
 const TAG_BITS: u32 = 2;
@@ -41,8 +41,8 @@ impl Term {
         Self { group: u64::from(member_id.0) << SHORT_PARTY_BITS, party: 0 }
     }
 
-    pub fn from_key(member_id: MemberId, digest: &KeyDigest) -> Self {
-        Self::from_hash(KEY_TAG, &digest.0).with_party(member_id)
+    pub fn from_key(digest: &KeyDigest) -> Self {
+        Self::from_hash(KEY_TAG, &digest.0)
     }
 
     /// Of party 0.
@@ -57,8 +57,7 @@ impl Term {
 
     /// The term under which a run of version 1 has this term's postings, among those of others.
     pub fn truncate_bits(self) -> Self {
-        let party = if self.find_key_hash().is_some() { 0 } else { self.party as u16 };
-        Self { party: party.into(), ..Self::from_short_bits(self.group) }
+        Self { party: (self.party as u16).into(), ..Self::from_short_bits(self.group) }
     }
 
     pub fn with_party(self, member_id: MemberId) -> Self {
@@ -70,11 +69,6 @@ impl Term {
         self.with_party(MemberId(0))..=self.with_party(MemberId(u32::MAX))
     }
 
-    /// The first term that one search may cover together with this one. A key is searched only for its sender.
-    pub fn get_search_start(self) -> Self {
-        if self.find_key_hash().is_some() { self } else { self.with_party(MemberId(0)) }
-    }
-
     /// For a key: its hash, in the high bits. It does not decrease with the term.
     pub fn find_key_hash(self) -> Option<u64> {
         (self.group >= KEY_TAG).then_some(self.group << TAG_BITS)
@@ -83,11 +77,8 @@ impl Term {
 
 /// A reference's term occurs twice if two of its parties are equal.
 pub(super) fn iter_terms(stream: StreamKey, fields: EnvelopeFields) -> impl Iterator<Item = Term> {
-    let key = fields.idempotency_key.filter(|_| stream.stream_id == KEYED_STREAM_ID);
-    let key =
-        key.map(|key| Term::from_key(stream.member_id, &KeyDigest::compute(stream.member_id, key)));
     let references = fields.reference.map(Term::from_reference).into_iter().flat_map(move |term| {
         fields.iter_recipients().chain([stream.member_id]).map(move |party| term.with_party(party))
     });
-    fields.iter_recipients().map(Term::from_recipient).chain(key).chain(references)
+    fields.iter_recipients().map(Term::from_recipient).chain(references)
 }

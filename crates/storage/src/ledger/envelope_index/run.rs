@@ -1,26 +1,17 @@
 //! Reads a run: the immutable file with the sorted postings of one range of positions.
 
-use std::fs::File;
-use std::io::ErrorKind;
 use std::ops::{Range, RangeInclusive};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use nuvale_files::is_media_error;
-use nuvale_types::encoding::decode_prefix;
-use parking_lot::RwLock;
+use nuvale_types::Digest;
 use quick_cache::sync::Cache;
 
-use super::page::{self, CONTENT_BYTES, RunHeader, RunVersion};
+use super::page::{self, RunHeader};
 use super::posting::{Posting, Term};
 use crate::StorageError;
-use crate::error::IoContext;
-use crate::file::{PAGE_BYTES, discard_cached_range};
-
-/// One absent key in 16 passes this many of its filter bits.
-const RESIDENT_PROBE_COUNT: usize = 3;
+use crate::ledger::run_file::{RunFile, RunVersion, StoredRun};
 
 /// By the ID of the run, and page number.
 pub(super) type PageCache = Cache<(u64, u64), Arc<[u8]>>;
@@ -31,117 +22,60 @@ pub(super) struct PageSource<'read> {
     pub may_read_disk: &'read (dyn Fn() -> bool + Sync),
 }
 
-/// It holds no descriptor, so the number of runs does not count against the node's limit.
 pub(super) struct Run {
     id: u64,
-    pub version: RunVersion,
-    pub path: PathBuf,
-    pub positions: Range<u64>,
+    pub file: RunFile,
     pub header: RunHeader,
-    is_damaged: AtomicBool,
-    /// All pages of the filter, if the run is among the newest.
-    resident_filter: RwLock<Option<Vec<u8>>>,
 }
 
-pub(super) fn get_run_path(directory: &Path, positions: &Range<u64>) -> PathBuf {
-    directory.join(format!("{:015}-{:015}.run", positions.start, positions.end))
-}
-
-pub(super) fn parse_run_path(path: &Path) -> Option<Range<u64>> {
-    let (start, end) = path.file_name()?.to_str()?.strip_suffix(".run")?.split_once('-')?;
-    Some(start.parse().ok()?..end.parse().ok()?)
-}
-
-/// Returns `None` if the file is missing, short, unreadable or altered there.
-fn read_checked_pages(
-    version: RunVersion,
-    path: &Path,
-    positions: &Range<u64>,
-    pages: Range<u64>,
-) -> Result<Option<Vec<u8>>, StorageError> {
-    let mut bytes = vec![0; (pages.end - pages.start) as usize * PAGE_BYTES];
-    let offset = pages.start * PAGE_BYTES as u64;
-    match File::open(path).and_then(|file| file.read_exact_at(&mut bytes, offset)) {
-        Err(error)
-            if is_media_error(&error)
-                || matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) =>
-        {
-            return Ok(None);
-        }
-        result => result.context("read", path)?,
+impl StoredRun for Run {
+    fn get_file(&self) -> &RunFile {
+        &self.file
     }
-    let is_intact = pages.zip(bytes.chunks(PAGE_BYTES)).all(|(number, page)| {
-        let (content, checksum) = page.split_at(CONTENT_BYTES);
-        checksum == page::compute_page_checksum(version, positions, number, content)
-    });
-    Ok(is_intact.then_some(bytes))
+
+    fn count_pages(&self) -> u64 {
+        self.header.page_count
+    }
+
+    fn get_root(&self) -> Digest {
+        self.header.root
+    }
 }
 
 impl Run {
-    pub fn new(
-        version: RunVersion,
-        path: PathBuf,
-        positions: Range<u64>,
-        header: RunHeader,
-    ) -> Self {
+    pub fn new(file: RunFile, header: RunHeader) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
-        Self {
-            id,
-            version,
-            path,
-            positions,
-            header,
-            is_damaged: AtomicBool::new(false),
-            resident_filter: RwLock::default(),
-        }
+        Self { id: NEXT_ID.fetch_add(1, Ordering::Relaxed), file, header }
     }
 
     /// Returns `None` unless `path` is a run with an intact header.
     pub fn open(path: &Path) -> Result<Option<Self>, StorageError> {
-        let Some(positions) = parse_run_path(path) else { return Ok(None) };
         for version in [RunVersion::FullTerms, RunVersion::ShortTerms] {
-            if let Some(page) = read_checked_pages(version, path, &positions, 0..1)? {
-                let header = decode_prefix(&mut &page[..]).ok();
-                return Ok(header.map(|header| Self::new(version, path.into(), positions, header)));
+            if let Some((file, header)) = RunFile::open(version, path)? {
+                return Ok(Some(Self::new(file, header)));
             }
         }
         Ok(None)
     }
 
-    fn get_stored_term(&self, term: Term) -> Term {
-        match self.version {
-            RunVersion::ShortTerms => term.truncate_bits(),
-            RunVersion::FullTerms => term,
-        }
+    pub fn has_short_terms(&self) -> bool {
+        self.file.version == RunVersion::ShortTerms
     }
 
-    pub fn is_damaged(&self) -> bool {
-        self.is_damaged.load(Ordering::Relaxed)
+    /// Yields nothing unless the page with `content` is a leaf.
+    pub fn iter_postings<'page>(
+        &self,
+        content: &'page [u8],
+    ) -> impl Iterator<Item = Posting> + use<'page> {
+        page::iter_postings(self.file.version, content, self.file.positions.start)
+    }
+
+    fn get_stored_term(&self, term: Term) -> Term {
+        if self.has_short_terms() { term.truncate_bits() } else { term }
     }
 
     pub fn get_tree_pages(&self) -> Range<u64> {
         page::get_filter_pages(self.header.key_count).end..self.header.page_count
-    }
-
-    /// Bypasses the cache.
-    pub fn read_pages(&self, pages: Range<u64>) -> Result<Vec<u8>, StorageError> {
-        read_checked_pages(self.version, &self.path, &self.positions, pages.clone())?.ok_or_else(
-            || {
-                self.is_damaged.store(true, Ordering::Relaxed);
-                StorageError::DamagedIndex { path: self.path.clone(), page: pages.start }
-            },
-        )
-    }
-
-    /// Reads `pages` from the device, and leaves them out of the kernel's cache.
-    pub fn check_stored_pages(&self, pages: Range<u64>) -> Result<(), StorageError> {
-        let discard_pages = || {
-            let bytes = pages.start * PAGE_BYTES as u64..pages.end * PAGE_BYTES as u64;
-            File::open(&self.path).map(|file| discard_cached_range(&file, bytes)).ok();
-        };
-        discard_pages();
-        self.read_pages(pages.clone()).map(|_| discard_pages())
     }
 
     fn get_page(&self, source: PageSource, page: u64) -> Result<Arc<[u8]>, StorageError> {
@@ -149,44 +83,9 @@ impl Run {
             return Ok(content);
         }
         (source.may_read_disk)().then_some(()).ok_or(StorageError::Interrupted)?;
-        let content = Arc::<[u8]>::from(self.read_pages(page..page + 1)?);
+        let content = Arc::<[u8]>::from(self.file.read_pages(page..page + 1)?);
         source.cache.insert((self.id, page), content.clone());
         Ok(content)
-    }
-
-    pub fn get_filter_bytes(&self) -> usize {
-        page::get_filter_pages(self.header.key_count).count() * PAGE_BYTES
-    }
-
-    /// Loads or releases the filter's copy in memory.
-    pub fn set_filter_residency(&self, is_resident: bool) -> Result<(), StorageError> {
-        if self.resident_filter.read().is_some() != is_resident {
-            let read_filter = || self.read_pages(page::get_filter_pages(self.header.key_count));
-            let filter = is_resident.then(read_filter).transpose()?;
-            *self.resident_filter.write() = filter;
-        }
-        Ok(())
-    }
-
-    fn slice_filter_page<'filter>(&self, filter: &'filter [u8], key_hash: u64) -> &'filter [u8] {
-        let key_count = self.header.key_count;
-        let index =
-            page::get_filter_page(key_count, key_hash) - page::get_filter_pages(key_count).start;
-        &filter[index as usize * PAGE_BYTES..]
-    }
-
-    /// Appends one value for each of `terms`, which is false only if the run lacks it. It reads no page.
-    pub fn test_resident_filter(&self, terms: &[Term], results: &mut Vec<bool>) {
-        let (filter, key_count) = (self.resident_filter.read(), self.header.key_count);
-        let filter = filter.as_deref().filter(|_| key_count > 0);
-        results.extend(terms.iter().map(|term| {
-            filter.zip(self.get_stored_term(*term).find_key_hash()).is_none_or(|(filter, hash)| {
-                let content = self.slice_filter_page(filter, hash);
-                // Without a branch, the cache misses of all keys overlap.
-                let bits = page::iter_filter_bits(hash).take(RESIDENT_PROBE_COUNT);
-                bits.fold(true, |is_set, (index, mask)| is_set & (content[index] & mask != 0))
-            })
-        }));
     }
 
     /// False only if the run lacks `term`.
@@ -196,13 +95,8 @@ impl Run {
             return Ok(false);
         }
         let number = page::get_filter_page(self.header.key_count, hash);
-        let has_bits = |content: &[u8]| {
-            page::iter_filter_bits(hash).all(|(index, mask)| content[index] & mask != 0)
-        };
-        if let Some(filter) = self.resident_filter.read().as_deref() {
-            return Ok(has_bits(self.slice_filter_page(filter, hash)));
-        }
-        Ok(has_bits(&self.get_page(source, number)?))
+        let content = self.get_page(source, number)?;
+        Ok(page::iter_filter_bits(hash).all(|(index, mask)| content[index] & mask != 0))
     }
 
     /// Calls `accept` with the first `max_count` of `positions` of each of `terms`, which are of one group.
@@ -249,7 +143,7 @@ impl Run {
             return Ok(None);
         }
         let content = self.get_page(source, self.find_leaf_page(source, bound)?)?;
-        let postings = page::iter_postings(self.version, &content, self.positions.start);
+        let postings = self.iter_postings(&content);
         let last = postings.take_while(|posting| *posting <= bound).last();
         let is_match = |it: &Posting| it.term == bound.term && positions.contains(&it.position);
         Ok(last.filter(is_match).map(|posting| posting.position))
@@ -259,7 +153,7 @@ impl Run {
     fn find_leaf_page(&self, source: PageSource, posting: Posting) -> Result<u64, StorageError> {
         let mut number = self.header.page_count - 1;
         while let Some(child) =
-            page::find_child_page(self.version, &self.get_page(source, number)?, posting)
+            page::find_child_page(self.file.version, &self.get_page(source, number)?, posting)
         {
             number = child;
         }
@@ -275,7 +169,7 @@ impl Run {
     ) -> Result<(), StorageError> {
         for number in self.find_leaf_page(source, first)?..self.header.page_count {
             let content = self.get_page(source, number)?;
-            let postings = page::iter_postings(self.version, &content, self.positions.start);
+            let postings = self.iter_postings(&content);
             if !postings.skip_while(|posting| *posting < first).all(&mut accept) {
                 break;
             }

@@ -3,31 +3,21 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use nuvale_execution::ExecutedBlock;
 use nuvale_types::EnvelopeFormat;
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use parking_lot::{RwLock, RwLockReadGuard};
 
 use super::memtable::Memtable;
 use super::posting::Term;
 use super::run::{PageCache, PageSource, Run};
 use crate::StorageError;
-use crate::file::PAGE_BYTES;
-use crate::ledger::pacer::{BACKGROUND_READ_BYTES, Interruption};
+use crate::ledger::commit_backlog::CommitBacklog;
+use crate::ledger::pacer::Interruption;
+use crate::ledger::run_file::{self, select_runs};
 
 /// 16 MiB. Further pages come from the kernel's cache or the disk.
 const CACHED_PAGE_COUNT: usize = 4_096;
 /// An active memtable of this many postings (64 MiB, and a hash table) is dropped, and later derived from the log.
 const MAX_POSTING_COUNT: usize = 1 << 21;
-const SCRUBBED_PAGE_COUNT: u64 = (BACKGROUND_READ_BYTES / PAGE_BYTES) as u64;
-
-/// The committed blocks with envelopes that no memtable has yet.
-struct Backlog {
-    blocks: Vec<Arc<ExecutedBlock>>,
-    batch_bytes: usize,
-    /// Of the ledger.
-    size: u64,
-    format: EnvelopeFormat,
-}
 
 pub(super) struct Tables {
     /// Ascending and disjoint. Each describes the present log.
@@ -46,21 +36,16 @@ impl Tables {
     }
 
     pub fn update_gaps(&mut self) {
-        let mut ranges = Vec::from_iter(self.runs.iter().map(|run| run.positions.clone()));
-        ranges.extend(self.iter_memtables().map(|memtable| memtable.positions.clone()));
-        ranges.push(0..0);
-        ranges.sort_unstable_by_key(|range| (range.start, range.end));
-        let gaps = ranges.array_windows().map(|[left, right]| left.end..right.start);
-        self.gaps = gaps.filter(|gap| !gap.is_empty()).collect();
+        let frozen = self.frozen.as_ref().map(|memtable| &memtable.positions);
+        self.gaps = run_file::list_gaps(&self.runs, frozen, self.active.positions.start);
     }
 }
 
 pub(in crate::ledger) struct EnvelopeIndex {
-    /// Held only briefly, because the committer takes it.
-    backlog: Mutex<Backlog>,
+    pub backlog: CommitBacklog,
     /// Never held during I/O.
     pub(super) tables: RwLock<Tables>,
-    cache: PageCache,
+    pub(super) cache: PageCache,
 }
 
 impl EnvelopeIndex {
@@ -70,42 +55,21 @@ impl EnvelopeIndex {
         let mut tables = Tables { runs: Arc::default(), frozen: None, active, gaps: Vec::new() };
         tables.update_gaps();
         Self {
-            backlog: Mutex::new(Backlog { blocks: Vec::new(), batch_bytes: 0, size, format }),
+            backlog: CommitBacklog::new(size, format),
             tables: RwLock::new(tables),
             cache: PageCache::new(CACHED_PAGE_COUNT),
         }
     }
 
     pub fn get_format(&self) -> EnvelopeFormat {
-        self.backlog.lock().format
-    }
-
-    /// `size` and `format` follow `blocks`. Reads no payload. Returns the length of the backlog's batches.
-    pub(super) fn queue_blocks(
-        &self,
-        blocks: &[Arc<ExecutedBlock>],
-        size: u64,
-        format: EnvelopeFormat,
-    ) -> usize {
-        let mut backlog = self.backlog.lock();
-        for block in blocks {
-            if block.iter_appended().any(|(_, submission)| submission.has_envelope_prefix()) {
-                backlog.batch_bytes += block.full_block.get_batch_bytes();
-                backlog.blocks.push(block.clone());
-            }
-        }
-        (backlog.size, backlog.format) = (size, format);
-        backlog.batch_bytes
+        self.backlog.get_format()
     }
 
     /// Any thread may call it, so no search waits for another thread to wake.
-    pub(super) fn index_backlog(&self) {
+    pub fn index_backlog(&self) {
         let mut tables = self.tables.write();
-        let mut backlog = self.backlog.lock();
-        let (blocks, size, format) =
-            (std::mem::take(&mut backlog.blocks), backlog.size, backlog.format);
-        backlog.batch_bytes = 0;
-        drop(backlog);
+        let (blocks, checkpoint, format) = self.backlog.take_blocks();
+        let size = checkpoint.size;
         let submissions = blocks.iter().flat_map(|block| block.iter_appended());
         for (first_position, submission) in submissions.filter(|it| it.1.has_envelope_prefix()) {
             for (position, stored) in (first_position.0..).zip(submission.iter_payloads()) {
@@ -177,75 +141,18 @@ impl EnvelopeIndex {
         Ok(found)
     }
 
-    /// For each of `terms`, the last of `positions` that has it.
-    pub(super) fn find_last_positions(
-        &self,
-        terms: &[Term],
-        positions: Range<u64>,
-        may_read_disk: &(dyn Fn() -> bool + Sync),
-    ) -> Result<Vec<Option<u64>>, StorageError> {
-        if positions.is_empty() {
-            return Ok(vec![None; terms.len()]);
-        }
-        let tables = self.lock_covering_tables(&positions)?;
-        let search_memtables = |&term: &Term| {
-            (tables.iter_memtables())
-                .find_map(|it| it.iter_positions(term..=term, positions.clone()).next())
-        };
-        let (mut found, runs) =
-            (Vec::from_iter(terms.iter().map(search_memtables)), tables.runs.clone());
-        drop(tables);
-
-        let source = PageSource { cache: &self.cache, may_read_disk };
-        let mut may_have_terms = Vec::with_capacity(terms.len());
-        for run in select_runs(&runs, &positions).iter().rev() {
-            run.test_resident_filter(terms, &mut may_have_terms);
-            for ((term, last), may_have_term) in
-                terms.iter().zip(&mut found).zip(may_have_terms.drain(..))
-            {
-                if may_have_term && last.is_none() {
-                    *last = run.find_last_position(source, *term, &positions)?;
-                }
-            }
-        }
-        Ok(found)
-    }
-
     /// The length of the runs' files.
     pub fn count_run_bytes(&self) -> u64 {
-        let runs = self.tables.read().runs.clone();
-        runs.iter().map(|run| run.header.page_count * PAGE_BYTES as u64).sum()
+        run_file::count_run_bytes(&self.tables.read().runs)
     }
 
-    /// Reads every run, and calls `limit_rate` with the length of each read. A damaged run is derived again.
     pub fn scrub_runs(
         &self,
-        mut limit_rate: impl FnMut(usize) -> Result<(), Interruption>,
+        limit_rate: impl FnMut(usize) -> Result<(), Interruption>,
     ) -> Result<(), Interruption> {
-        // A strong reference would keep the file of a merged run for the whole pass.
-        let runs = Vec::from_iter(self.tables.read().runs.iter().map(Arc::downgrade));
-        for weak_run in runs {
-            let mut start = 0;
-            while let Some(run) = weak_run.upgrade().filter(|run| start < run.header.page_count) {
-                let end = run.header.page_count.min(start + SCRUBBED_PAGE_COUNT);
-                let result = run.check_stored_pages(start..end);
-                drop(run);
-                match result {
-                    Err(StorageError::DamagedIndex { .. }) => break,
-                    result => result?,
-                }
-                limit_rate((end - start) as usize * PAGE_BYTES)?;
-                start = end;
-            }
-        }
-        Ok(())
+        let runs = self.tables.read().runs.iter().map(Arc::downgrade).collect();
+        run_file::scrub_runs(runs, limit_rate)
     }
-}
-
-/// Those of `runs` that overlap `positions`.
-fn select_runs<'runs>(runs: &'runs [Arc<Run>], positions: &Range<u64>) -> &'runs [Arc<Run>] {
-    let first_index = runs.partition_point(|run| run.positions.end <= positions.start);
-    &runs[first_index..runs.partition_point(|run| run.positions.start < positions.end)]
 }
 
 fn keep_lowest(positions: &mut Vec<u64>, max_count: usize) {

@@ -2,7 +2,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use nuvale_types::envelope::KeyDigest;
 use nuvale_types::fixtures::build_committee;
 use nuvale_types::{Digest, MemberId};
 use rand::rngs::StdRng;
@@ -14,17 +13,12 @@ use super::run::{PageCache, PageSource, Run};
 use super::run_writer::RunWriter;
 use super::state::EnvelopeIndex;
 
-fn build_key_term(index: u64) -> Term {
-    Term::from_key(MemberId(0), &KeyDigest::compute(MemberId(0), &index.to_string()))
-}
-
-/// Each position has a key, one of 7 recipients, and a reference that it shares with 9 others.
+/// Each position has one of 7 recipients, and a reference that it shares with 9 others.
 fn build_postings(positions: Range<u64>) -> Vec<Posting> {
     let build_terms = |position: u64| {
         let recipient = MemberId((position * position % 13) as u32);
         let reference = Term::from_reference(&(position / 10).to_string()).with_party(recipient);
-        [build_key_term(position), Term::from_recipient(recipient), reference]
-            .map(|term| Posting { term, position })
+        [Term::from_recipient(recipient), reference].map(|term| Posting { term, position })
     };
     let mut postings = Vec::from_iter(positions.flat_map(build_terms));
     postings.sort_unstable();
@@ -32,20 +26,18 @@ fn build_postings(positions: Range<u64>) -> Vec<Posting> {
 }
 
 fn write_run(directory: &std::path::Path, positions: Range<u64>) -> Arc<Run> {
-    let key_count = positions.end - positions.start;
-    let mut writer =
-        RunWriter::create(directory, positions.clone(), Digest::ZERO, key_count).unwrap();
+    let mut writer = RunWriter::create(directory, positions.clone(), Digest::ZERO).unwrap();
     build_postings(positions).into_iter().for_each(|it| writer.push_posting(it).unwrap());
-    Run::open(&writer.finish().unwrap().path).unwrap().unwrap().into()
+    Run::open(&writer.finish().unwrap().file.path).unwrap().unwrap().into()
 }
 
 #[test]
 fn a_merged_run_of_three_levels_answers_like_a_sorted_list() {
     let directory = tempfile::tempdir().unwrap();
-    let runs = [5..6, 6..700, 700..100_000].map(|positions| write_run(directory.path(), positions));
+    let runs = [5..6, 6..700, 700..200_000].map(|positions| write_run(directory.path(), positions));
     let mut merge = Merge::start(directory.path(), &runs).unwrap();
     while !merge.merge_postings(1000).unwrap() {}
-    let (run, postings) = (merge.finish().unwrap(), build_postings(5..100_000));
+    let (run, postings) = (merge.finish().unwrap(), build_postings(5..200_000));
     assert!(run.get_tree_pages().count() > 200);
 
     let (cache, mut random) = (PageCache::new(1000), StdRng::seed_from_u64(1));
@@ -76,29 +68,12 @@ fn a_merged_run_of_three_levels_answers_like_a_sorted_list() {
 }
 
 #[test]
-fn the_filter_spares_nearly_all_reads_for_absent_keys() {
-    let directory = tempfile::tempdir().unwrap();
-    let (run, cache) = (write_run(directory.path(), 0..50_000), PageCache::new(1000));
-    let search_key = |index, may_read_disk: bool| {
-        let (source, term) =
-            (PageSource { cache: &cache, may_read_disk: &|| may_read_disk }, build_key_term(index));
-        run.visit_positions(source, &(term..=term), &run.positions, 1, |_| {
-            panic!("key {index} is absent")
-        })
-    };
-    // This loads every page of the filter, and few of the tree.
-    (50_000..50_500).for_each(|index| search_key(index, true).unwrap());
-    let read_count = (100_000..200_000).filter(|index| search_key(*index, false).is_err()).count();
-    assert!(read_count < 150, "{read_count}");
-}
-
-#[test]
 fn a_search_of_all_parties_does_not_read_a_full_result_for_each() {
     const PARTY_COUNT: u64 = 100;
     const MAX_COUNT: u64 = 8192;
     let (directory, size) = (tempfile::tempdir().unwrap(), PARTY_COUNT * MAX_COUNT);
     let reference = Term::from_reference("shared");
-    let mut writer = RunWriter::create(directory.path(), 0..size, Digest::ZERO, 0).unwrap();
+    let mut writer = RunWriter::create(directory.path(), 0..size, Digest::ZERO).unwrap();
     for party in 0..PARTY_COUNT {
         let term = reference.with_party(MemberId(party as u32));
         for position in (party..size).step_by(PARTY_COUNT as usize) {
