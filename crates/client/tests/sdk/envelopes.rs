@@ -9,9 +9,9 @@ use nuvale_client::{
     AppendError, Client, ClientOptions, Envelope, EnvelopeError, MemberId, NodeId, Position,
     Rejection, SelectionReader, StreamOptions, TimeRange, verify_receipt,
 };
-use nuvale_types::fixtures::build_configuration;
 
-use crate::mock::{Behavior, MockCluster, STREAM};
+use crate::keyed_requests::start_version_2;
+use crate::mock::{Behavior, KEYED_VERSIONS, MockCluster, STREAM};
 
 fn build_keyed_envelope(key: impl ToString) -> Envelope {
     Envelope { idempotency_key: Some(key.to_string()), ..Envelope::default() }
@@ -163,133 +163,158 @@ async fn a_plain_payload_cannot_choose_recipients() {
 
 #[tokio::test]
 async fn a_key_returns_the_original_entry_or_a_conflict() {
-    let mock = MockCluster::start().await;
-    let (writer, envelope) =
-        (mock.build_client().open_keyed_writer().await.unwrap(), build_keyed_envelope("a"));
-    let outcomes =
-        join_all([b"1", b"1", b"2"].map(|payload| writer.append(&envelope, payload))).await;
-    let [Ok(first), Ok(repeat), Err(conflict)] = &outcomes[..] else { panic!("{outcomes:?}") };
-    assert_eq!((first.is_repeat, repeat.is_repeat), (false, true));
-    assert_eq!(first.entry.build_entry(), repeat.entry.build_entry());
-    assert!(matches!(
-        conflict,
-        AppendError::Rejected(Rejection::KeyConflict { position: Position(0) })
-    ));
-    let other_envelope = Envelope { recipients: vec![MemberId(1)], ..envelope };
-    writer.append(&other_envelope, b"1").await.unwrap_err();
-    assert_eq!(mock.lock_ledger().get_size(), 1);
+    for version in KEYED_VERSIONS {
+        let mock = MockCluster::start_with_version(version, 4).await;
+        let (writer, envelope) =
+            (mock.build_client().open_keyed_writer().await.unwrap(), build_keyed_envelope("a"));
+        let outcomes =
+            join_all([b"1", b"1", b"2"].map(|payload| writer.append(&envelope, payload))).await;
+        let [Ok(first), Ok(repeat), Err(conflict)] = &outcomes[..] else { panic!("{outcomes:?}") };
+        assert_eq!((first.is_repeat, repeat.is_repeat), (false, true));
+        assert_eq!(first.entry.build_entry(), repeat.entry.build_entry());
+        assert!(matches!(
+            conflict,
+            AppendError::Rejected(Rejection::KeyConflict { position: Position(0) })
+        ));
+        let other_envelope = Envelope { recipients: vec![MemberId(1)], ..envelope };
+        writer.append(&other_envelope, b"1").await.unwrap_err();
+        assert_eq!(mock.lock_ledger().get_size(), 1);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn competing_writers_commit_each_key_once_despite_a_faulty_node() {
-    const KEY_COUNT: usize = 40;
-    for behavior_index in 0..5 {
-        let mock = MockCluster::start().await;
-        let behaviors = [
-            Behavior::Honest,
-            Behavior::HideKeys,
-            Behavior::OutdateKeys,
-            Behavior::CrashAfterCommit,
-            Behavior::DelayReceipts(Duration::from_millis(5)),
-        ];
-        mock.set_behavior(0, behaviors[behavior_index].clone());
-        let mock = &mock;
-        let append_keys = |(node_index, step): (u16, usize)| async move {
-            let writer = build_client_of_node(mock, node_index).open_keyed_writer().await.unwrap();
-            let mut outcomes = Vec::new();
-            for key in (0..KEY_COUNT).map(|index| index * step % KEY_COUNT) {
-                outcomes.push((
-                    key,
-                    writer.append(&build_keyed_envelope(key), b"payment").await.unwrap(),
-                ));
-            }
-            outcomes
-        };
-        let outcomes = join_all([(0, 1), (1, 1), (2, 7)].map(append_keys)).await.concat();
-        assert_eq!(mock.lock_ledger().get_size(), KEY_COUNT as u64, "behavior {behavior_index}");
-        for key in 0..KEY_COUNT {
-            let of_key = Vec::from_iter(outcomes.iter().filter(|it| it.0 == key).map(|it| &it.1));
-            assert!(of_key.iter().all(|it| it.entry.position == of_key[0].entry.position));
+    for version in KEYED_VERSIONS {
+        const KEY_COUNT: usize = 40;
+        for behavior_index in 0..5 {
+            let mock = MockCluster::start_with_version(version, 4).await;
+            let behaviors = [
+                Behavior::Honest,
+                Behavior::HideKeys,
+                Behavior::OutdateKeys,
+                Behavior::CrashAfterCommit,
+                Behavior::DelayReceipts(Duration::from_millis(5)),
+            ];
+            mock.set_behavior(0, behaviors[behavior_index].clone());
+            let mock = &mock;
+            let append_keys = |(node_index, step): (u16, usize)| async move {
+                let writer =
+                    build_client_of_node(mock, node_index).open_keyed_writer().await.unwrap();
+                let mut outcomes = Vec::new();
+                for key in (0..KEY_COUNT).map(|index| index * step % KEY_COUNT) {
+                    outcomes.push((
+                        key,
+                        writer.append(&build_keyed_envelope(key), b"payment").await.unwrap(),
+                    ));
+                }
+                outcomes
+            };
+            let outcomes = join_all([(0, 1), (1, 1), (2, 7)].map(append_keys)).await.concat();
             assert_eq!(
-                of_key.iter().filter(|it| !it.is_repeat).count(),
-                1,
+                mock.lock_ledger().get_size(),
+                KEY_COUNT as u64,
                 "behavior {behavior_index}"
             );
+            for key in 0..KEY_COUNT {
+                let of_key =
+                    Vec::from_iter(outcomes.iter().filter(|it| it.0 == key).map(|it| &it.1));
+                assert!(of_key.iter().all(|it| it.entry.position == of_key[0].entry.position));
+                assert_eq!(
+                    of_key.iter().filter(|it| !it.is_repeat).count(),
+                    1,
+                    "behavior {behavior_index}"
+                );
+            }
         }
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn overlapping_rounds_commit_each_key_once_despite_two_faulty_nodes() {
-    const KEY_COUNT: usize = 60;
-    for behavior in
-        [Behavior::Honest, Behavior::HideKeys, Behavior::OutdateKeys, Behavior::CrashAfterCommit]
-    {
-        let mock = &MockCluster::start_from(build_configuration(7, 2)).await;
-        mock.set_all_behaviors(&Behavior::DelayReceipts(Duration::from_millis(25)));
-        [4, 5].into_iter().for_each(|node_index| mock.set_behavior(node_index, behavior.clone()));
-        // Each writer repeats every key at distances that put the original in a round, in flight or in the ledger.
-        let append_keys = |(node_index, step): (u16, usize)| async move {
-            let writer = build_client_of_node(mock, node_index).open_keyed_writer().await.unwrap();
-            let mut outcomes = Vec::new();
-            for index in 0..KEY_COUNT {
-                for distance in [0, 1, 4, 9, 20] {
-                    let key = index.saturating_sub(distance) * step % KEY_COUNT;
-                    let outcome =
-                        writer.append_when_ready(&build_keyed_envelope(key), b"payment").await;
-                    outcomes.push(outcome.map(move |outcome| (key, outcome.unwrap())));
+    for version in KEYED_VERSIONS {
+        const KEY_COUNT: usize = 60;
+        for behavior in [
+            Behavior::Honest,
+            Behavior::HideKeys,
+            Behavior::OutdateKeys,
+            Behavior::CrashAfterCommit,
+        ] {
+            let mock = &MockCluster::start_with_version(version, 7).await;
+            mock.set_all_behaviors(&Behavior::DelayReceipts(Duration::from_millis(25)));
+            [4, 5]
+                .into_iter()
+                .for_each(|node_index| mock.set_behavior(node_index, behavior.clone()));
+            // Each writer repeats every key at distances that put the original in a round, in flight or in the ledger.
+            let append_keys = |(node_index, step): (u16, usize)| async move {
+                let writer =
+                    build_client_of_node(mock, node_index).open_keyed_writer().await.unwrap();
+                let mut outcomes = Vec::new();
+                for index in 0..KEY_COUNT {
+                    for distance in [0, 1, 4, 9, 20] {
+                        let key = index.saturating_sub(distance) * step % KEY_COUNT;
+                        let outcome =
+                            writer.append_when_ready(&build_keyed_envelope(key), b"payment").await;
+                        outcomes.push(outcome.map(move |outcome| (key, outcome.unwrap())));
+                    }
+                    tokio::time::sleep(Duration::from_millis(5)).await;
                 }
-                tokio::time::sleep(Duration::from_millis(5)).await;
+                join_all(outcomes).await
+            };
+            let outcomes = join_all([(0, 1), (4, 7)].map(append_keys)).await.concat();
+            assert_eq!(mock.lock_ledger().get_size(), KEY_COUNT as u64);
+            for (key, outcome) in &outcomes {
+                assert_eq!(
+                    outcome.entry.split_payload().0.unwrap().idempotency_key,
+                    Some(&*key.to_string())
+                );
             }
-            join_all(outcomes).await
-        };
-        let outcomes = join_all([(0, 1), (4, 7)].map(append_keys)).await.concat();
-        assert_eq!(mock.lock_ledger().get_size(), KEY_COUNT as u64);
-        for (key, outcome) in &outcomes {
             assert_eq!(
-                outcome.entry.split_payload().0.unwrap().idempotency_key,
-                Some(&*key.to_string())
+                outcomes.iter().filter(|(_, outcome)| !outcome.is_repeat).count(),
+                KEY_COUNT
             );
         }
-        assert_eq!(outcomes.iter().filter(|(_, outcome)| !outcome.is_repeat).count(), KEY_COUNT);
     }
 }
 
 #[tokio::test]
 async fn a_round_does_not_wait_for_the_receipts_of_the_previous_one() {
-    let mock = MockCluster::start().await;
-    mock.set_all_behaviors(&Behavior::Refuse(RefusalReason::Retry));
-    let writer = mock.build_client().open_keyed_writer().await.unwrap();
-    let mut outcomes = Vec::new();
-    for key in 1..=2 {
-        outcomes.push(writer.append_when_ready(&build_keyed_envelope(key), b"payment").await);
-        while mock.count_key_lookups() < 2 * key {
-            tokio::time::sleep(Duration::from_millis(1)).await;
+    for version in KEYED_VERSIONS {
+        let mock = MockCluster::start_with_version(version, 4).await;
+        mock.set_all_behaviors(&Behavior::Refuse(RefusalReason::Retry));
+        let writer = mock.build_client().open_keyed_writer().await.unwrap();
+        let mut outcomes = Vec::new();
+        for key in 1..=2 {
+            outcomes.push(writer.append_when_ready(&build_keyed_envelope(key), b"payment").await);
+            while mock.count_key_lookups() < 2 * key {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
         }
-    }
-    mock.set_all_behaviors(&Behavior::Honest);
-    for (sequence, outcome) in (0..).zip(outcomes) {
-        assert_eq!(outcome.await.unwrap().entry.sequence, sequence);
+        mock.set_all_behaviors(&Behavior::Honest);
+        for (sequence, outcome) in (0..).zip(outcomes) {
+            assert_eq!(outcome.await.unwrap().entry.sequence, sequence);
+        }
     }
 }
 
 #[tokio::test]
 async fn nodes_that_lack_the_writers_last_entries_cannot_hide_their_keys() {
-    let mock = MockCluster::start().await;
-    let writer = mock.build_client().open_keyed_writer().await.unwrap();
-    // Honest nodes that are behind give the same answers.
-    mock.set_all_behaviors(&Behavior::OutdateKeys);
-    for (key, expected) in
-        [(0, (0, false)), (1, (1, false)), (0, (0, true)), (2, (2, false)), (1, (1, true))]
-    {
-        let outcome = writer.append(&build_keyed_envelope(key), b"payment").await.unwrap();
-        assert_eq!((outcome.entry.sequence, outcome.is_repeat), expected);
+    for version in KEYED_VERSIONS {
+        let mock = MockCluster::start_with_version(version, 4).await;
+        let writer = mock.build_client().open_keyed_writer().await.unwrap();
+        // Honest nodes that are behind give the same answers.
+        mock.set_all_behaviors(&Behavior::OutdateKeys);
+        for (key, expected) in
+            [(0, (0, false)), (1, (1, false)), (0, (0, true)), (2, (2, false)), (1, (1, true))]
+        {
+            let outcome = writer.append(&build_keyed_envelope(key), b"payment").await.unwrap();
+            assert_eq!((outcome.entry.sequence, outcome.is_repeat), expected);
+        }
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_writer_whose_rounds_always_overlap_gives_another_its_turn() {
-    let mock = &MockCluster::start().await;
+    let mock = &start_version_2().await;
     mock.set_all_behaviors(&Behavior::DelayReceipts(Duration::from_millis(40)));
     // The busy writer's lookups reach nodes 3 and 0.
     mock.set_behavior(3, Behavior::HideKeys);
@@ -315,50 +340,54 @@ async fn a_writer_whose_rounds_always_overlap_gives_another_its_turn() {
 
 #[tokio::test]
 async fn a_key_with_an_unknown_outcome_is_safe_to_repeat() {
-    let mock = MockCluster::start().await;
-    let options = ClientOptions {
-        timeout: Duration::from_secs(1),
-        pinned_node: Some(NodeId(0)),
-        ..Default::default()
-    };
-    let (writer, envelope) = (
-        mock.build_client_with(options).open_keyed_writer().await.unwrap(),
-        build_keyed_envelope("a"),
-    );
-    mock.set_behavior(0, Behavior::DelayReceipts(Duration::from_millis(1500)));
-    assert!(matches!(writer.append(&envelope, b"1").await, Err(AppendError::Unknown(_))));
-    mock.set_behavior(0, Behavior::Honest);
-    assert_eq!(writer.append(&envelope, b"1").await.unwrap().entry.position, Position(0));
-    assert!(!writer.append(&build_keyed_envelope("b"), b"1").await.unwrap().is_repeat);
-    assert_eq!(mock.lock_ledger().get_size(), 2);
+    for version in KEYED_VERSIONS {
+        let mock = MockCluster::start_with_version(version, 4).await;
+        let options = ClientOptions {
+            timeout: Duration::from_secs(1),
+            pinned_node: Some(NodeId(0)),
+            ..Default::default()
+        };
+        let (writer, envelope) = (
+            mock.build_client_with(options).open_keyed_writer().await.unwrap(),
+            build_keyed_envelope("a"),
+        );
+        mock.set_behavior(0, Behavior::DelayReceipts(Duration::from_millis(1500)));
+        assert!(matches!(writer.append(&envelope, b"1").await, Err(AppendError::Unknown(_))));
+        mock.set_behavior(0, Behavior::Honest);
+        assert_eq!(writer.append(&envelope, b"1").await.unwrap().entry.position, Position(0));
+        assert!(!writer.append(&build_keyed_envelope("b"), b"1").await.unwrap().is_repeat);
+        assert_eq!(mock.lock_ledger().get_size(), 2);
+    }
 }
 
 #[tokio::test]
 async fn a_committed_key_is_repeated_after_its_recipient_is_revoked() {
-    let mock = MockCluster::start().await;
-    let build_envelope =
-        |key| Envelope { recipients: vec![MemberId(1)], ..build_keyed_envelope(key) };
-    let client = mock.build_client();
-    let writer = client.open_keyed_writer().await.unwrap();
-    let original = writer.append(&build_envelope("a"), b"1").await.unwrap();
-    let mut configuration = mock.genesis.clone();
-    configuration.members.pop();
-    mock.lock_ledger().change_configuration(configuration);
-    client.refresh_epochs().await.unwrap();
-    let size = mock.lock_ledger().get_size();
+    for version in KEYED_VERSIONS {
+        let mock = MockCluster::start_with_version(version, 4).await;
+        let build_envelope =
+            |key| Envelope { recipients: vec![MemberId(1)], ..build_keyed_envelope(key) };
+        let client = mock.build_client();
+        let writer = client.open_keyed_writer().await.unwrap();
+        let original = writer.append(&build_envelope("a"), b"1").await.unwrap();
+        let mut configuration = mock.genesis.clone();
+        configuration.members.pop();
+        mock.lock_ledger().change_configuration(configuration);
+        client.refresh_epochs().await.unwrap();
+        let size = mock.lock_ledger().get_size();
 
-    let repeat = writer.append(&build_envelope("a"), b"1").await.unwrap();
-    assert_eq!((repeat.is_repeat, repeat.entry.position), (true, original.entry.position));
-    client.check_envelope(&build_envelope("a")).await.unwrap();
-    assert!(matches!(
-        writer.append(&build_envelope("a"), b"2").await,
-        Err(AppendError::Rejected(Rejection::KeyConflict { position: Position(0) }))
-    ));
-    assert!(matches!(
-        writer.append(&build_envelope("b"), b"1").await,
-        Err(AppendError::Rejected(Rejection::InvalidEnvelope(EnvelopeError::UnknownRecipient(
-            MemberId(1)
-        ))))
-    ));
-    assert_eq!(mock.lock_ledger().get_size(), size);
+        let repeat = writer.append(&build_envelope("a"), b"1").await.unwrap();
+        assert_eq!((repeat.is_repeat, repeat.entry.position), (true, original.entry.position));
+        client.check_envelope(&build_envelope("a")).await.unwrap();
+        assert!(matches!(
+            writer.append(&build_envelope("a"), b"2").await,
+            Err(AppendError::Rejected(Rejection::KeyConflict { position: Position(0) }))
+        ));
+        assert!(matches!(
+            writer.append(&build_envelope("b"), b"1").await,
+            Err(AppendError::Rejected(Rejection::InvalidEnvelope(
+                EnvelopeError::UnknownRecipient(MemberId(1))
+            )))
+        ));
+        assert_eq!(mock.lock_ledger().get_size(), size);
+    }
 }

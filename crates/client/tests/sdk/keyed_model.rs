@@ -1,4 +1,4 @@
-//! Checks every interleaving of two keyed writers whose rounds overlap. It models `keyed/rounds.rs`, with rounds of
+//! Checks every interleaving of two keyed writers whose rounds overlap. It models `keyed/single_stream/rounds.rs`, with rounds of
 //! one entry. Faulty nodes choose the length at which a lookup is answered, and commit any signed entry at any time.
 
 use std::collections::HashSet;

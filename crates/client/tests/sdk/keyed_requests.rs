@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
+use futures::poll;
+use nuvale_api::proto::RefusalReason;
 use nuvale_client::{
     Client, ClientOptions, EntryIdentity, Envelope, InputCheck, KeyedWriter, MemberId, NodeId,
 };
-use nuvale_types::StreamKey;
-use nuvale_types::envelope::KEYED_STREAM_ID;
+use nuvale_types::FormatVersion;
+use tokio::task::unconstrained;
 
-use crate::mock::{Behavior, MockCluster, STREAM};
+use crate::mock::{Behavior, KEYED_VERSIONS, MockCluster};
 
 pub const PAYLOAD: &[u8] = b"payment";
 /// No operation reaches it, however slow the machine is.
@@ -32,10 +35,17 @@ pub async fn open_writer(mock: &MockCluster) -> KeyedWriter {
 
 /// As another process of the member does.
 pub fn commit_keys(mock: &MockCluster, keys: std::ops::Range<usize>) {
-    let format = mock.cluster.get_envelope_format();
-    let encode_entry = |key| format.encode_entry(&build_envelope(key), PAYLOAD).unwrap();
-    let stream = StreamKey { stream_id: KEYED_STREAM_ID, ..STREAM };
-    mock.lock_ledger().commit_entries(stream, &Vec::from_iter(keys.map(encode_entry)));
+    let entries = Vec::from_iter(keys.map(|key| encode_entry(mock, key, PAYLOAD)));
+    mock.lock_ledger().commit_keyed_entries(&entries);
+}
+
+pub fn encode_entry(mock: &MockCluster, key: usize, payload: &[u8]) -> Bytes {
+    mock.cluster.get_envelope_format().encode_entry(&build_envelope(key), payload).unwrap()
+}
+
+/// Its keyed writers share one stream.
+pub async fn start_version_2() -> MockCluster {
+    MockCluster::start_with_version(FormatVersion::V2, 4).await
 }
 
 pub async fn repeat_keys(writer: &KeyedWriter, keys: impl Iterator<Item = usize>) {
@@ -50,34 +60,74 @@ pub fn list_read_sequences(mock: &MockCluster) -> Vec<u64> {
 
 #[tokio::test]
 async fn a_bulk_repeat_to_a_revoked_member_takes_no_request_per_entry() {
-    const KEY_COUNT: usize = 500;
-    let mock = MockCluster::start().await;
-    mock.lock_ledger().page_length = KEY_COUNT;
-    commit_keys(&mock, 0..KEY_COUNT);
-    let mut configuration = mock.genesis.clone();
-    configuration.members.pop();
-    mock.lock_ledger().change_configuration(configuration);
-    let client = build_client(&mock, LONG_TIMEOUT);
-    client.refresh_epochs().await.unwrap();
+    for version in KEYED_VERSIONS {
+        const KEY_COUNT: usize = 500;
+        let mock = MockCluster::start_with_version(version, 4).await;
+        mock.lock_ledger().page_length = KEY_COUNT;
+        commit_keys(&mock, 0..KEY_COUNT);
+        let mut configuration = mock.genesis.clone();
+        configuration.members.pop();
+        mock.lock_ledger().change_configuration(configuration);
+        let client = build_client(&mock, LONG_TIMEOUT);
+        client.refresh_epochs().await.unwrap();
 
-    let mut check = InputCheck::new(&client, EntryIdentity::Key);
-    for key in 0..KEY_COUNT {
-        check.push_entry(key as u64, &build_envelope(key), PAYLOAD.into()).await.unwrap();
+        let mut check = InputCheck::new(&client, EntryIdentity::Key);
+        for key in 0..KEY_COUNT {
+            check.push_entry(key as u64, &build_envelope(key), PAYLOAD.into()).await.unwrap();
+        }
+        check.decide_entries().await.unwrap();
+        repeat_keys(&client.open_keyed_writer().await.unwrap(), 0..KEY_COUNT).await;
+        let request_count = mock.count_key_lookups() + mock.count_barrier_requests();
+        assert!(request_count < KEY_COUNT / 2, "{request_count} requests");
     }
-    check.decide_entries().await.unwrap();
-    repeat_keys(&client.open_keyed_writer().await.unwrap(), 0..KEY_COUNT).await;
-    let request_count = mock.count_key_lookups() + mock.count_barrier_requests();
-    assert!(request_count < KEY_COUNT / 2, "{request_count} requests");
 }
 
 /// An old entry may be in an unreachable archive.
 #[tokio::test]
 async fn a_node_that_states_an_empty_stream_makes_no_new_writer_read_an_old_entry() {
-    let mock = MockCluster::start().await;
+    let mock = start_version_2().await;
     commit_keys(&mock, 0..10);
     mock.set_behavior(0, Behavior::OutdateKeys);
     let outcome = open_writer(&mock).await.append(&build_envelope("new"), PAYLOAD).await.unwrap();
     assert_eq!(outcome.entry.sequence, 10);
     let sequences = list_read_sequences(&mock);
     assert!(sequences.iter().all(|sequence| *sequence >= 9), "{sequences:?}");
+}
+
+/// The entries fill the writer's 32 MiB three times.
+#[tokio::test]
+async fn concurrent_keyed_appends_end_at_their_timeout_in_an_outage() {
+    for version in KEYED_VERSIONS {
+        const TIMEOUT: Duration = Duration::from_secs(1);
+        let mock = MockCluster::start_with_version(version, 4).await;
+        let writer = build_client(&mock, TIMEOUT).open_keyed_writer().await.unwrap();
+        mock.set_all_behaviors(&Behavior::Refuse(RefusalReason::Retry));
+        let payload = vec![1; 60_000];
+        let outcomes =
+            (0..1800).map(async |key| writer.append(&build_envelope(key), &payload).await);
+        let mut outcomes = unconstrained(join_all(outcomes.map(unconstrained)));
+        assert!(poll!(&mut outcomes).is_pending());
+        // A slow machine delays this writer too. It takes 2 timeouts, and a timeout per 32 MiB would take 4.
+        let other_writer = build_client(&mock, TIMEOUT).open_keyed_writer().await.unwrap();
+        let append_twice = async {
+            for key in ["a", "b"] {
+                other_writer.append(&build_envelope(key), PAYLOAD).await.unwrap_err();
+            }
+        };
+        tokio::select! {
+            biased;
+            outcomes = outcomes => assert!(outcomes.iter().all(Result::is_err)),
+            () = append_twice => panic!("the appends outlast two timeouts"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_bulk_repeat_of_alternating_entries_takes_no_read_per_entry() {
+    const REPEAT_COUNT: usize = 100;
+    let mock = start_version_2().await;
+    mock.lock_ledger().page_length = 2 * REPEAT_COUNT;
+    commit_keys(&mock, 0..2 * REPEAT_COUNT);
+    repeat_keys(&open_writer(&mock).await, (0..2 * REPEAT_COUNT).step_by(2)).await;
+    assert!(list_read_sequences(&mock).len() < REPEAT_COUNT / 2);
 }

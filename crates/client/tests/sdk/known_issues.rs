@@ -1,15 +1,13 @@
-//! Tests of the known issues of payments, each of which is expected to fail.
+//! Tests of the known issues of payments, each of which is expected to fail. Those of keys need format version 2.
 //!
 //! On a slow machine, a client may leave a faulty node by chance. Such a test is correct only if all its attempts are.
 
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::poll;
 use nuvale_api::proto::RefusalReason;
 use nuvale_client::{AppendError, ClientOptions, Envelope, NodeId, StreamOptions};
 use nuvale_test_support::expect_failure;
-use tokio::task::unconstrained;
 use tokio::time::{sleep, timeout};
 
 use crate::keyed_requests::*;
@@ -29,7 +27,7 @@ async fn passes_all_attempts(run_attempt: impl AsyncFn(usize) -> bool) -> bool {
 /// The busy writer yields for 200 ms, and the other's submissions take 1 s to commit.
 #[tokio::test]
 async fn a_writer_with_slow_commits_gets_its_turn_beside_a_busy_one() {
-    let mock = MockCluster::start().await;
+    let mock = start_version_2().await;
     mock.set_behavior(3, Behavior::DelayReceipts(Duration::from_secs(1)));
     let (pinned_node, timeout) = (Some(NodeId(3)), Duration::from_secs(5));
     let slow_client =
@@ -57,7 +55,7 @@ async fn a_writer_with_slow_commits_gets_its_turn_beside_a_busy_one() {
 async fn a_file_that_loses_races_for_the_head_stays_within_the_members_allowance() {
     // Above this many skipped bytes, nodes refuse the member's submissions.
     const ALLOWANCE_BYTES: usize = 8 << 20;
-    let mock = MockCluster::start().await;
+    let mock = start_version_2().await;
     mock.lock_ledger().competing_entry_count = 16;
     let (writer, payload) = (open_writer(&mock).await, vec![1; 50_000]);
     let outcomes = (0..50).map(async |key| writer.append(&build_envelope(key), &payload).await);
@@ -65,46 +63,11 @@ async fn a_file_that_loses_races_for_the_head_stays_within_the_members_allowance
     expect_failure(mock.lock_ledger().skipped_bytes <= ALLOWANCE_BYTES);
 }
 
-/// The entries fill the writer's 32 MiB three times.
-#[tokio::test]
-async fn concurrent_keyed_appends_end_at_their_timeout_in_an_outage() {
-    const TIMEOUT: Duration = Duration::from_secs(1);
-    let mock = MockCluster::start().await;
-    let writer = build_client(&mock, TIMEOUT).open_keyed_writer().await.unwrap();
-    mock.set_all_behaviors(&Behavior::Refuse(RefusalReason::Retry));
-    let payload = vec![1; 60_000];
-    let outcomes = (0..1800).map(async |key| writer.append(&build_envelope(key), &payload).await);
-    let mut outcomes = unconstrained(join_all(outcomes.map(unconstrained)));
-    assert!(poll!(&mut outcomes).is_pending());
-    // A slow machine delays this writer too. It takes 2 timeouts, and a timeout per 32 MiB would take 4.
-    let other_writer = build_client(&mock, TIMEOUT).open_keyed_writer().await.unwrap();
-    let append_twice = async {
-        for key in ["a", "b"] {
-            other_writer.append(&build_envelope(key), PAYLOAD).await.unwrap_err();
-        }
-    };
-    tokio::select! {
-        biased;
-        outcomes = outcomes => assert!(outcomes.iter().all(Result::is_err)),
-        () = append_twice => panic!("the appends outlast two timeouts"),
-    }
-}
-
-#[tokio::test]
-async fn a_bulk_repeat_of_alternating_entries_takes_no_read_per_entry() {
-    const REPEAT_COUNT: usize = 100;
-    let mock = MockCluster::start().await;
-    mock.lock_ledger().page_length = 2 * REPEAT_COUNT;
-    commit_keys(&mock, 0..2 * REPEAT_COUNT);
-    repeat_keys(&open_writer(&mock).await, (0..2 * REPEAT_COUNT).step_by(2)).await;
-    assert!(list_read_sequences(&mock).len() < REPEAT_COUNT / 2);
-}
-
 #[tokio::test]
 async fn a_lone_writer_stops_yielding_to_requests_that_one_node_invents() {
     const APPEND_COUNT: u64 = 8;
     let run_attempt = async |_| {
-        let mock = MockCluster::start().await;
+        let mock = start_version_2().await;
         let writer = open_writer(&mock).await;
         for key in 0..APPEND_COUNT {
             mock.set_turn_request_id(0, key);
@@ -123,7 +86,7 @@ async fn a_lone_writer_stops_yielding_to_requests_that_one_node_invents() {
 #[tokio::test]
 async fn a_node_that_states_an_old_head_makes_no_idle_writer_read_an_old_entry() {
     let run_attempt = async |_| {
-        let mock = MockCluster::start().await;
+        let mock = start_version_2().await;
         let writer = open_writer(&mock).await;
         writer.append(&build_envelope("first"), PAYLOAD).await.unwrap();
         commit_keys(&mock, 1..10);
@@ -158,7 +121,7 @@ async fn a_numbered_entry_that_becomes_inadmissible_in_flight_ends_before_its_ti
 
 #[tokio::test]
 async fn a_committed_key_gets_its_receipt_without_a_quorum() {
-    let mock = MockCluster::start().await;
+    let mock = start_version_2().await;
     commit_keys(&mock, 0..1);
     mock.close_genesis_listeners(2..4).await;
     let client = build_client(&mock, Duration::from_secs(2));

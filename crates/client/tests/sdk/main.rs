@@ -8,6 +8,7 @@ mod cutoff;
 mod envelopes;
 mod epoch_file;
 mod freshness;
+mod key_conflicts;
 mod keyed_model;
 mod keyed_requests;
 mod known_issues;

@@ -9,12 +9,10 @@ use nuvale_client::{
     AppendError, Client, ClientOptions, EntryIdentity, Envelope, EnvelopeError, InputCheck,
     MemberId, NodeId, Position, Rejection, StreamOptions, StreamWriter,
 };
-use nuvale_types::envelope::KEYED_STREAM_ID;
-use nuvale_types::{Configuration, StreamKey};
+use nuvale_types::{Configuration, FormatVersion};
 
-use crate::mock::{Behavior, MockCluster, STREAM};
+use crate::mock::{Behavior, KEYED_VERSIONS, MockCluster, STREAM};
 
-const KEYED_STREAM: StreamKey = StreamKey { stream_id: KEYED_STREAM_ID, ..STREAM };
 const PAYLOAD: &[u8] = &[1; 2000];
 const LONG_TIMEOUT: Duration = Duration::from_secs(60);
 const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -49,13 +47,15 @@ fn change_configuration(mock: &MockCluster, edit: fn(&mut Configuration)) {
 }
 
 /// Commits a numbered and a keyed entry, and then `restrict`. Clients know that epoch, and node 0 has none of it.
-async fn start_with_lagging_node(restrict: fn(&mut Configuration)) -> MockCluster {
-    let mock = MockCluster::start().await;
+async fn start_with_lagging_node(
+    version: FormatVersion,
+    restrict: fn(&mut Configuration),
+) -> MockCluster {
+    let mock = MockCluster::start_with_version(version, 4).await;
     let empty_ledger = Arc::new(mock.lock_ledger().clone().into());
-    for (stream, key) in [(STREAM, None), (KEYED_STREAM, Some("a"))] {
-        let stored = encode_entry(&mock, key);
-        mock.lock_ledger().commit_entries(stream, &[stored]);
-    }
+    let [numbered, keyed] = [None, Some("a")].map(|key| encode_entry(&mock, key));
+    mock.lock_ledger().commit_entries(STREAM, &[numbered]);
+    mock.lock_ledger().commit_keyed_entries(&[keyed]);
     change_configuration(&mock, restrict);
     build_client(&mock, LONG_TIMEOUT).refresh_epochs().await.unwrap();
     mock.set_behavior(0, Behavior::ServeWithoutCommits(empty_ledger));
@@ -82,7 +82,7 @@ fn assert_inadmissible(error: &AppendError) {
 #[tokio::test]
 async fn a_lagging_node_does_not_cause_the_rejection_of_a_numbered_repeat() {
     for restrict in RESTRICTIONS {
-        let mock = start_with_lagging_node(restrict).await;
+        let mock = start_with_lagging_node(FormatVersion::LATEST, restrict).await;
         let client = build_client(&mock, LONG_TIMEOUT);
         let stored = client.encode_entry(&build_envelope(None), PAYLOAD.into()).await.unwrap();
         let writer = open_writer(&client, Some(0)).await;
@@ -94,19 +94,23 @@ async fn a_lagging_node_does_not_cause_the_rejection_of_a_numbered_repeat() {
 
 #[tokio::test]
 async fn a_lagging_node_does_not_cause_the_rejection_of_a_keyed_repeat() {
-    for restrict in RESTRICTIONS {
-        let mock = start_with_lagging_node(restrict).await;
-        let writer = build_client(&mock, LONG_TIMEOUT).open_keyed_writer().await.unwrap();
-        let repeat = writer.append(&build_envelope(Some("a")), PAYLOAD).await.unwrap();
-        assert_eq!((repeat.is_repeat, repeat.entry.position), (true, Position(1)));
-        assert_inadmissible(&writer.append(&build_envelope(Some("b")), PAYLOAD).await.unwrap_err());
+    for version in KEYED_VERSIONS {
+        for restrict in RESTRICTIONS {
+            let mock = start_with_lagging_node(version, restrict).await;
+            let writer = build_client(&mock, LONG_TIMEOUT).open_keyed_writer().await.unwrap();
+            let repeat = writer.append(&build_envelope(Some("a")), PAYLOAD).await.unwrap();
+            assert_eq!((repeat.is_repeat, repeat.entry.position), (true, Position(1)));
+            assert_inadmissible(
+                &writer.append(&build_envelope(Some("b")), PAYLOAD).await.unwrap_err(),
+            );
+        }
     }
 }
 
 #[tokio::test]
 async fn a_repeat_on_a_lagging_pinned_node_has_an_unknown_outcome_without_a_quorum() {
     for restrict in RESTRICTIONS {
-        let mock = start_with_lagging_node(restrict).await;
+        let mock = start_with_lagging_node(FormatVersion::LATEST, restrict).await;
         let (pinned_node, timeout) = (Some(NodeId(0)), SHORT_TIMEOUT * 3);
         let client =
             mock.build_client_with(ClientOptions { pinned_node, timeout, ..Default::default() });
@@ -118,50 +122,54 @@ async fn a_repeat_on_a_lagging_pinned_node_has_an_unknown_outcome_without_a_quor
 
 #[tokio::test]
 async fn the_check_of_an_input_exempts_exactly_the_committed_entries() {
-    let identities = [
-        (EntryIdentity::Sequence { stream: STREAM, first_sequence: 0 }, [None, None]),
-        (EntryIdentity::Key, [Some("a"), Some("b")]),
-    ];
-    for (restrict, (identity, keys)) in
-        RESTRICTIONS.into_iter().flat_map(|it| identities.map(|other| (it, other)))
-    {
-        let mock = start_with_lagging_node(restrict).await;
-        let check_input = async |timeout| {
-            let mut check = InputCheck::new(&build_client(&mock, timeout), identity);
-            for (index, key) in (0..).zip(keys) {
-                check.push_entry(index, &build_envelope(key), PAYLOAD.into()).await.unwrap();
-            }
-            check.decide_entries().await.unwrap_err()
-        };
-        let failure = check_input(LONG_TIMEOUT).await;
-        assert_eq!(failure.index, 1);
-        assert_inadmissible(&failure.error);
-        mock.set_behavior(1, Behavior::Recovering);
-        mock.set_behavior(2, Behavior::Recovering);
-        let failure = check_input(SHORT_TIMEOUT).await;
-        assert!(matches!(failure.error, AppendError::Unknown(_)), "{failure:?}");
+    for version in KEYED_VERSIONS {
+        let identities = [
+            (EntryIdentity::Sequence { stream: STREAM, first_sequence: 0 }, [None, None]),
+            (EntryIdentity::Key, [Some("a"), Some("b")]),
+        ];
+        for (restrict, (identity, keys)) in
+            RESTRICTIONS.into_iter().flat_map(|it| identities.map(|other| (it, other)))
+        {
+            let mock = start_with_lagging_node(version, restrict).await;
+            let check_input = async |timeout| {
+                let mut check = InputCheck::new(&build_client(&mock, timeout), identity);
+                for (index, key) in (0..).zip(keys) {
+                    check.push_entry(index, &build_envelope(key), PAYLOAD.into()).await.unwrap();
+                }
+                check.decide_entries().await.unwrap_err()
+            };
+            let failure = check_input(LONG_TIMEOUT).await;
+            assert_eq!(failure.index, 1);
+            assert_inadmissible(&failure.error);
+            mock.set_behavior(1, Behavior::Recovering);
+            mock.set_behavior(2, Behavior::Recovering);
+            let failure = check_input(SHORT_TIMEOUT).await;
+            assert!(matches!(failure.error, AppendError::Unknown(_)), "{failure:?}");
+        }
     }
 }
 
 #[tokio::test]
 async fn a_keyed_entry_that_becomes_inadmissible_in_flight_does_not_delay_the_others() {
-    for restrict in RESTRICTIONS {
-        let mock = MockCluster::start().await;
-        let client = build_client(&mock, Duration::from_secs(3600));
-        let writer = client.open_keyed_writer().await.unwrap();
-        mock.set_all_behaviors(&Behavior::Refuse(RefusalReason::Retry));
-        let inadmissible = writer.append_when_ready(&build_envelope(Some("a")), PAYLOAD).await;
-        let envelope = Envelope { idempotency_key: Some("b".into()), ..Default::default() };
-        let admissible = writer.append_when_ready(&envelope, b"payment").await;
-        while (0..4).all(|node_index| mock.get_submission_count(node_index) == 0) {
-            tokio::task::yield_now().await;
+    for version in KEYED_VERSIONS {
+        for restrict in RESTRICTIONS {
+            let mock = MockCluster::start_with_version(version, 4).await;
+            let client = build_client(&mock, Duration::from_secs(3600));
+            let writer = client.open_keyed_writer().await.unwrap();
+            mock.set_all_behaviors(&Behavior::Refuse(RefusalReason::Retry));
+            let inadmissible = writer.append_when_ready(&build_envelope(Some("a")), PAYLOAD).await;
+            let envelope = Envelope { idempotency_key: Some("b".into()), ..Default::default() };
+            let admissible = writer.append_when_ready(&envelope, b"payment").await;
+            while (0..4).all(|node_index| mock.get_submission_count(node_index) == 0) {
+                tokio::task::yield_now().await;
+            }
+            change_configuration(&mock, restrict);
+            client.refresh_epochs().await.unwrap();
+            let result = inadmissible.await;
+            assert!(matches!(result, Err(AppendError::Unknown(_))), "{result:?}");
+            // A copy of the first submission may still be in transit.
+            mock.set_all_behaviors(&Behavior::RefuseInadmissibleEntries);
+            assert_eq!(admissible.await.unwrap().entry.position, Position(1));
         }
-        change_configuration(&mock, restrict);
-        client.refresh_epochs().await.unwrap();
-        let result = inadmissible.await;
-        assert!(matches!(result, Err(AppendError::Unknown(_))), "{result:?}");
-        // A copy of the first submission may still be in transit.
-        mock.set_all_behaviors(&Behavior::RefuseInadmissibleEntries);
-        assert_eq!(admissible.await.unwrap().entry.position, Position(1));
     }
 }

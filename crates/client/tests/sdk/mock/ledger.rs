@@ -1,5 +1,6 @@
 //! A ledger that commits each submission at once, and the honest answers about it.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
@@ -7,6 +8,7 @@ use bytes::Bytes;
 use nuvale_api::{encode_hashes, proto};
 use nuvale_execution::fixtures::ChainBuilder;
 use nuvale_types::encoding::{decode, encode};
+use nuvale_types::envelope::KeyDigest;
 use nuvale_types::fixtures::sign_configuration_record;
 use nuvale_types::merkle::{PartialTree, RangeProof, prove_consistency};
 use nuvale_types::{
@@ -30,6 +32,13 @@ pub struct MockLedger {
     /// The payloads of the submissions that were not on their stream's head.
     pub skipped_bytes: usize,
     pub key_lookups: Vec<proto::FindKeysRequest>,
+    /// Another process commits the last of these, unless its key is used, before each submission with a read version.
+    pub redelivered_entries: Vec<Bytes>,
+    /// The uses of keys below it have passed the retention period.
+    pub expired_size: u64,
+    pub key_conflict_count: usize,
+    pub own_entry_read_count: usize,
+    pub(super) key_uses: HashMap<KeyDigest, Vec<u64>>,
     leaves: Vec<Content>,
     /// Of each submission, with the size that it commits.
     certificates: Vec<(u64, Bytes)>,
@@ -48,6 +57,11 @@ impl MockLedger {
             competing_entry_count: 0,
             skipped_bytes: 0,
             key_lookups: Vec::new(),
+            redelivered_entries: Vec::new(),
+            expired_size: 0,
+            key_conflict_count: 0,
+            own_entry_read_count: 0,
+            key_uses: HashMap::new(),
             leaves: Vec::new(),
             certificates: Vec::new(),
             blocks: Vec::new(),
@@ -113,6 +127,8 @@ impl MockLedger {
         if submission.header().previous != head {
             return Err(proto::RefusalReason::OutOfOrder);
         }
+        self.check_keys(submission)?;
+        self.record_key_uses(submission);
         submission.clone().verify(&self.get_committee()).expect("the client signs correctly");
         let first_position = self.get_size();
         self.commit_block(vec![self.chain.build_batch(vec![submission.clone()], Vec::new())]);

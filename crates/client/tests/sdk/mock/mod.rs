@@ -2,6 +2,7 @@
 
 mod envelopes;
 mod framed_reads;
+mod keys;
 mod ledger;
 mod link;
 mod service;
@@ -28,6 +29,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::io::InspectReader;
 
+pub use self::keys::KEYED_VERSIONS;
 pub use self::ledger::MockLedger;
 
 /// Its writer prefers node 0.
@@ -79,6 +81,19 @@ pub enum Behavior {
     HideKeys,
     /// Looks up keys in the shortest prefix of their stream that the request allows.
     OutdateKeys,
+    /// Claims that every key is absent, up to a size beyond the ledger's.
+    InflateKeySize,
+    /// Claims that the last entry has every key.
+    InventKeyUses,
+    /// Names each key's first use, even an expired one.
+    NameFirstKeyUses,
+    /// Cannot tell whether any key has a use.
+    LackKeyIndex,
+    /// Refuses to read own entries below this position, as if they were in an unreachable archive.
+    LackEntriesBelow(u64),
+    /// Commits each submission, and claims that it has a key conflict.
+    CommitAndRefuse,
+    IgnoreSubmissions,
     /// Lists this evidence without checking it.
     ListEvidence(Box<Evidence>),
     /// Sends one leaf or entry per page.

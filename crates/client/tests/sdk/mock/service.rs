@@ -92,7 +92,15 @@ impl MockService {
         }
         let mut ledger = ledger.lock();
         let result = match behavior {
-            Behavior::ServeWithoutCommits(_) => return Ok(AppendResponse::default()),
+            // The faulty voters of an ended epoch are no quorum.
+            Behavior::ServeWithoutCommits(_)
+            | Behavior::ServeWithOmissions(_)
+            | Behavior::IgnoreSubmissions => {
+                return Ok(AppendResponse::default());
+            }
+            Behavior::CommitAndRefuse => {
+                ledger.commit_submission(&submission).and(Err(RefusalReason::KeyConflict))
+            }
             Behavior::Refuse(reason) => Err(reason),
             Behavior::RefuseInadmissibleEntries
                 if submission
@@ -267,6 +275,14 @@ impl Ledger for MockService {
         let request = request.into_inner();
         self.wait_for_size(request.freshness).await?;
         let behavior = self.get_behavior();
+        if let Some(&first) = request.own_positions.first() {
+            let ledger = self.get_ledger()?;
+            ledger.lock().own_entry_read_count += 1;
+            if matches!(behavior, Behavior::LackEntriesBelow(position) if first < position) {
+                return Err(Status::unavailable("the archive is unreachable"));
+            }
+            return Ok(Response::new(ledger.lock().read_own_entries(request)));
+        }
         let is_selected = |position, is_match: bool| {
             is_match != matches!(&behavior, Behavior::InvertSelection(it) if it.contains(&position))
                 && !(position == 0 && self.has_omissions())
@@ -289,8 +305,17 @@ impl Ledger for MockService {
         )))
     }
 
-    async fn look_up_keys(&self, _: Request<LookUpKeysRequest>) -> Answer<LookUpKeysResponse> {
-        Err(Status::unimplemented("LookUpKeys"))
+    async fn look_up_keys(
+        &self,
+        request: Request<LookUpKeysRequest>,
+    ) -> Answer<LookUpKeysResponse> {
+        self.0.key_lookup_count.fetch_add(1, Ordering::Relaxed);
+        let (request, behavior) = (request.into_inner(), self.get_behavior());
+        let ledger = self.get_ledger()?;
+        if ledger.lock().get_size() < request.min_size {
+            return Err(Status::unavailable("the node is behind min_size"));
+        }
+        Ok(Response::new(ledger.lock().look_up_keys(request, &behavior)))
     }
 
     async fn find_keys(&self, request: Request<FindKeysRequest>) -> Answer<FindKeysResponse> {
