@@ -1,12 +1,12 @@
-//! Conflicts by idempotency key. **This checks a design that no format version has yet**: the rules I1 to I3 of
-//! `journal/conflicts-by-key.md`.
+//! Conflicts by idempotency key. It checks the rules I1 to I3, which
+//! `journal/conflicts-by-key.md` argues.
 //!
 //! A writer's `max_faulty + 1` answers are one honest node's, for any committed size because its index may lag, and one
 //! lie, for any size. All nodes of an ended epoch lie. The adversary withholds one submission for any time, while others
 //! are signed and executed at once. One suffices, because a verdict depends only on the submission and its chain.
 //!
 //! The model has no streams, which only skip further submissions, and appends each submission at most once. A block has
-//! one submission. It assumes that an honest node has checked every block (I4), and checks no liveness.
+//! one submission. It assumes that an honest node has checked every block ([`crate::skip_lists`]), and checks no liveness.
 
 use stateright::{Model, Property};
 

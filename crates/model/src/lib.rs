@@ -22,7 +22,7 @@
 //! [`format_activation`] has the model of the nodes that must support a format version (C11).
 //! [`epoch_spans`] has the model of the epochs that a verifier skips (C12).
 //! [`log_split`] has the model of a split at a signed loss (J7).
-//! [`key_conflicts`] has the model of conflicts by idempotency key, a design that no format version has yet.
+//! [`key_conflicts`] has the model of conflicts by idempotency key (I1 to I3), and [`skip_lists`] that of their check (I4).
 
 pub mod close_signatures;
 pub mod counter_slots;
@@ -38,6 +38,7 @@ mod normal_case;
 pub mod recovery_tail;
 pub mod rejoin;
 mod scope;
+pub mod skip_lists;
 mod state;
 pub mod time_ranges;
 pub mod vote_exchange;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use nuvale_model::key_conflicts::KeyMutation::*;
 use nuvale_model::key_conflicts::*;
+use nuvale_model::skip_lists::*;
 use stateright::{Checker, HasDiscoveries, Model};
 
 const RETENTION_SCOPE: KeyScope = KeyScope {
@@ -81,4 +82,22 @@ fn expiry_by_the_committed_tip_splits_the_voters() {
 #[test]
 fn one_watermark_lets_a_member_expire_the_submissions_of_another() {
     assert_violation(RETENTION_SCOPE, ExpireQuietMembers, NO_SKIP_BY_OTHER_MEMBER);
+}
+
+#[test]
+fn no_wrong_skip_list_commits_as_a_base_or_through_a_plan() {
+    let checker = SkipListScope { mutation: None }.checker().spawn_bfs().join();
+    eprintln!("{} states", checker.unique_state_count());
+    let expected = BTreeSet::from([BASE_COMMITS, PLAN_KEEPS_BLOCK, CERTIFICATE_EXEMPTS]);
+    assert_eq!(BTreeSet::from_iter(checker.discoveries().into_keys()), expected);
+}
+
+#[test]
+fn each_weakened_check_commits_a_wrong_skip_list() {
+    use SkipListMutation::*;
+    for mutation in [CheckBeforeVote, FollowListWithoutWindow, ExemptReportedBlock, PlanFollowsList]
+    {
+        let checker = SkipListScope { mutation: Some(mutation) }.checker().spawn_bfs().join();
+        assert!(checker.discovery(NO_WRONG_LIST_COMMITS).is_some(), "{mutation:?} is harmless");
+    }
 }

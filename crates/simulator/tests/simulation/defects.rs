@@ -69,3 +69,12 @@ fn a_run_fails_once_its_time_or_its_steps_at_one_time_exceed_the_limit() {
         );
     }
 }
+
+#[test]
+fn an_empty_key_window_after_a_restart_commits_a_key_twice() {
+    let (defect, faults) = (Some(Defect::ForgetKeyWindow), [Fault::PowerLossOfAll]);
+    assert_caught(
+        |base| Scenario { byzantine_count: 0, faults: faults.into(), defect, ..base.with_keys() },
+        |violation| matches!(violation, Violation::DuplicateKey { .. }),
+    );
+}
