@@ -154,6 +154,7 @@ impl Simulation {
             self.send_temporary_member_batch();
             if self.environment.scenario.generation_length.is_some() {
                 self.send_withheld_keys();
+                (0..2).for_each(|_| self.submit_random_keys());
             }
             let step_duration = self.get_step_duration();
             let interval = self.environment.random.draw_jitter(step_duration);

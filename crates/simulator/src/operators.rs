@@ -179,6 +179,9 @@ impl Simulation {
             self.environment.coverage.record_event("configuration: Activate");
             configuration.format_version = FormatVersion::LATEST;
         }
+        if configuration.format_version.has_key_conflicts() {
+            configuration.keyed_streams = self.environment.scenario.get_keyed_streams();
+        }
         let record = Arc::new(sign_configuration_record(self.get_committee(), configuration));
         self.operators.pending = Some((self.environment.now, record));
     }

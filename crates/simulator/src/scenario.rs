@@ -34,6 +34,8 @@ pub enum Defect {
     HealthIgnoresHistory,
     /// A replica starts with an empty key window.
     ForgetKeyWindow,
+    /// A lookup states the committed size, although its index lags.
+    ReadSizeAfterSearch,
 }
 
 #[derive(Clone, Debug)]

@@ -41,6 +41,8 @@ pub enum Violation {
     DuplicateKey { first: u64, second: u64 },
     #[error("I3: node {0} has no key window, or another one than the other nodes")]
     WrongKeyWindow(NodeId),
+    #[error("I5: the ledger contradicts the outcome of a keyed append: {0}")]
+    WrongKeyOutcome(String),
     #[error("C7: the entry at position {0} is not signed by a member of its epoch")]
     UnauthorizedEntry(u64),
     #[error("P1: no honest host has the acknowledged entry at position {0} on its disk")]

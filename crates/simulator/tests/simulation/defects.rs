@@ -78,3 +78,11 @@ fn an_empty_key_window_after_a_restart_commits_a_key_twice() {
         |violation| matches!(violation, Violation::DuplicateKey { .. }),
     );
 }
+
+#[test]
+fn a_read_size_beyond_the_search_commits_a_key_twice() {
+    assert_caught(
+        |base| Scenario { defect: Some(Defect::ReadSizeAfterSearch), ..base.with_keys() },
+        |violation| matches!(violation, Violation::DuplicateKey { .. }),
+    );
+}

@@ -104,6 +104,34 @@ fn reconfigurations_and_disasters_during_them_keep_every_invariant() {
 }
 
 #[test]
+fn keyed_writers_commit_each_key_once_and_report_true_outcomes() {
+    let thread_count = rayon::current_num_threads() as u64;
+    for (node_count, seed_count) in [(4, 10 * thread_count), (7, 2 * thread_count)] {
+        let summary = run_scenarios(0..seed_count.max(40), |seed| {
+            Scenario::generate(node_count, seed).with_keys().with_joins()
+        });
+        assert_eq!(
+            summary.failures,
+            [],
+            "run_seeds --keys --joins --nodes {node_count} repeats one"
+        );
+        for event in [
+            "fault: OmittedSkips",
+            "join: from an attested snapshot",
+            "keys: a committed block lists a skip",
+            "keys: a discard for a conflict",
+            "keys: a false lookup",
+            "keys: outcome conflict",
+            "keys: outcome repeat",
+            "keys: withdrawn for a NewEpoch",
+            "keys: withdrawn for a SequenceConflict",
+        ] {
+            assert!(summary.coverage.get_count(event) > 0, "no run reached {event:?}");
+        }
+    }
+}
+
+#[test]
 fn nine_nodes_keep_every_invariant() {
     check_seeds(9, 640);
 }

@@ -1,20 +1,23 @@
 //! Members that append through the production writer, and never give up on an entry.
 
+mod keyed;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use nuvale_consensus::Timestamp;
 use nuvale_flow::{
-    CallId, ClusterHealth, Failure, QueuedEntry, Router, Sealer, Writer, WriterAction,
-    WriterOptions,
+    CallId, ClusterHealth, Failure, QueuedEntry, RefusalReason, Router, Sealer, Writer,
+    WriterAction, WriterOptions,
 };
-use nuvale_types::fixtures::sign_submission;
+use nuvale_types::fixtures::{derive_member_key, sign_submission};
 use nuvale_types::{
-    Committee, MemberId, NodeId, Position, StreamHead, StreamId, StreamKey, Submission,
-    VerifiedCertificate,
+    Committee, MemberId, NodeId, Position, ReadVersion, Salt, StreamHead, StreamId, StreamKey,
+    Submission, SubmissionHeader, VerifiedCertificate,
 };
 
+use self::keyed::KeyedState;
 use crate::host::{CallKey, ClientReply, ClientRequest, Event};
 use crate::scenario::MEMBER_COUNT;
 use crate::{HostIndex, Simulation, Violation};
@@ -27,10 +30,11 @@ pub struct Acknowledgement {
     pub certificate: VerifiedCertificate,
 }
 
-/// Each client is a process of its own with one stream.
+/// Each client is a process of its own with one stream, or with a keyed writer.
 struct Client {
-    /// An entry's recipient is its sequence number. A host checks the proofs that it sends.
+    /// An entry's recipient is its sequence number, or its ID in the key queue. A host checks the proofs that it sends.
     writer: Writer<u64, ()>,
+    keyed: Option<KeyedState>,
     health: ClusterHealth,
     sealed: Vec<Submission>,
     hosts_by_call: BTreeMap<CallId, HostIndex>,
@@ -47,11 +51,31 @@ struct RecordingSealer<'client> {
     genesis: &'client Committee,
     stream: StreamKey,
     sealed: &'client mut Vec<Submission>,
+    /// Makes the salts of keyed submissions distinct.
+    client_id: StreamId,
+    read_version: Option<ReadVersion>,
 }
 
 impl Sealer for RecordingSealer<'_> {
+    fn set_read_version(&mut self, read_version: Option<ReadVersion>) {
+        self.read_version = read_version;
+    }
+
     fn seal_submission(&mut self, previous: StreamHead, payloads: &[&Bytes]) -> Submission {
-        let submission = sign_submission(self.genesis, self.stream, previous, payloads);
+        let submission = match self.read_version {
+            None => sign_submission(self.genesis, self.stream, previous, payloads),
+            Some(version) => {
+                let salt = u128::from(self.client_id.0) << 64 | self.sealed.len() as u128;
+                let header = SubmissionHeader {
+                    stream: self.stream,
+                    previous,
+                    salt: Salt(salt.to_le_bytes()),
+                };
+                let key = derive_member_key(self.stream.member_id);
+                Submission::sign_keyed(self.genesis.ledger_id(), header, version, payloads, &key)
+                    .expect("the keys of a submission are distinct")
+            }
+        };
         self.sealed.push(submission.clone());
         submission
     }
@@ -70,8 +94,13 @@ impl Clients {
         self.by_stream.values().map(|client| client.submitted_count - client.committed_count).sum()
     }
 
+    /// Without the keyed ones, which may be repeats.
     pub fn count_submitted_entries(&self) -> u64 {
-        self.by_stream.values().map(|client| client.submitted_count).sum()
+        self.by_stream
+            .values()
+            .filter(|client| client.keyed.is_none())
+            .map(|client| client.submitted_count)
+            .sum()
     }
 
     pub fn find_next_step(&self) -> Option<(Timestamp, StreamKey)> {
@@ -98,6 +127,28 @@ impl Clients {
 }
 
 impl Client {
+    fn new(writer: Writer<u64, ()>, health: ClusterHealth) -> Self {
+        Self {
+            writer,
+            keyed: None,
+            health,
+            sealed: Vec::new(),
+            hosts_by_call: BTreeMap::new(),
+            next_host: None,
+            replies: BTreeMap::new(),
+            submitted_count: 0,
+            committed_count: 0,
+            step_time: None,
+        }
+    }
+
+    fn update_step_time(&mut self) {
+        let reply_time = self.replies.first_key_value().map(|((time, _), _)| *time);
+        let keyed_time = self.keyed.as_ref().and_then(KeyedState::get_wake_time);
+        self.step_time =
+            [reply_time, keyed_time, self.writer.get_wake_time()].into_iter().flatten().min();
+    }
+
     fn handle_replies(&mut self, now: Timestamp) {
         while let Some(entry) = self.replies.first_entry().filter(|entry| entry.key().0 <= now) {
             let (host_index, call_id, reply) = entry.remove();
@@ -108,6 +159,16 @@ impl Client {
             match reply {
                 ClientReply::Opened => self.writer.handle_opened(call_id, now),
                 ClientReply::Response(response) => {
+                    // Like the SDK, it then fetches the epochs.
+                    if let Some(keyed) = &mut self.keyed {
+                        keyed.has_wrong_epoch |= response
+                            .refused
+                            .iter()
+                            .any(|(_, it)| it.reason == RefusalReason::WrongEpoch);
+                    }
+                    for (refused, refusal) in &response.refused {
+                        tracing::trace!(time = ?now, host_index, stream = ?refused.submission.stream(), sequence = refused.submission.first_sequence(), ?refusal);
+                    }
                     self.writer.handle_response(call_id, response, now)
                 }
                 ClientReply::Page(query, page) => {
@@ -185,17 +246,10 @@ impl Simulation {
             random_seed: u64::from_le_bytes(self.environment.random.draw_bytes()),
         };
         let router = Router::new(health.clone(), pinned_node, None);
-        Client {
-            writer: Writer::new(router, stream, StreamHead::EMPTY, options, self.environment.now),
+        Client::new(
+            Writer::new(router, stream, StreamHead::EMPTY, options, self.environment.now),
             health,
-            sealed: Vec::new(),
-            hosts_by_call: BTreeMap::new(),
-            next_host: None,
-            replies: BTreeMap::new(),
-            submitted_count: 0,
-            committed_count: 0,
-            step_time: None,
-        }
+        )
     }
 
     /// A client usually keeps its node. Otherwise it resends what is in flight to the next one.
@@ -214,6 +268,9 @@ impl Simulation {
 
     pub(crate) fn run_client(&mut self, stream: StreamKey) -> Result<(), Violation> {
         self.clients.get_client(stream).handle_replies(self.environment.now);
+        if self.clients.get_client(stream).keyed.is_some() {
+            return self.run_keyed_client(stream);
+        }
         self.advance_writer(stream);
         self.clients.get_client(stream).check_outcomes()
     }
@@ -223,11 +280,16 @@ impl Simulation {
         client.health.set_committee(self.environment.checker.get_newest_committee().clone());
         client.writer.advance(now);
         let (genesis, sealed_count) = (&self.environment.genesis, client.sealed.len());
-        let mut sealer = RecordingSealer { genesis, stream, sealed: &mut client.sealed };
+        let mut sealer = RecordingSealer {
+            genesis,
+            stream: client.keyed.as_ref().map_or(stream, |keyed| keyed.stream),
+            sealed: &mut client.sealed,
+            client_id: stream.stream_id,
+            read_version: None,
+        };
         let actions: Vec<_> =
             std::iter::from_fn(|| client.writer.poll_action(now, &mut sealer)).collect();
-        let reply_time = client.replies.first_key_value().map(|((time, _), _)| *time);
-        client.step_time = reply_time.into_iter().chain(client.writer.get_wake_time()).min();
+        client.update_step_time();
         if let Some(submission) = client.sealed.get(sealed_count).cloned() {
             self.send_padded_batch(submission);
         }
@@ -245,15 +307,21 @@ impl Simulation {
             WriterAction::Send { call_id, transmission } => {
                 (call_id, ClientRequest::Send(transmission))
             }
-            WriterAction::Query { call_id, query } => (
-                call_id,
-                ClientRequest::Query(query, self.clients.get_client(stream).sealed.clone()),
-            ),
+            WriterAction::Query { call_id, query } => {
+                let (client, checker) =
+                    (self.clients.get_client(stream), &self.environment.checker);
+                let submissions = match &client.keyed {
+                    Some(keyed) => checker.list_keyed_submissions(keyed.stream, u64::MAX),
+                    None => client.sealed.clone(),
+                };
+                (call_id, ClientRequest::Query(query, submissions))
+            }
             WriterAction::Close { call_id } => (call_id, ClientRequest::Close),
             WriterAction::MeasureRoundTrip { .. }
             | WriterAction::DropConnection { .. }
             | WriterAction::Duplicate { .. } => return,
         };
+        tracing::trace!(client = ?stream, ?call_id, time = ?self.environment.now, ?request);
         let hosts_by_call = &mut self.clients.get_client(stream).hosts_by_call;
         let host_index = hosts_by_call[&call_id];
         if matches!(request, ClientRequest::Close) {
