@@ -138,7 +138,7 @@ fn end_epoch(builder: &mut ChainBuilder) -> Commit {
 
 /// Writes `log.end` as a release does whose log has reached a format version after the latest.
 pub fn write_future_end_file(data_directory: &Path) {
-    let version = u32::from(nuvale_types::FormatVersion::MAX_SUPPORTED.0) + 1;
+    let version = u32::from(nuvale_types::FormatVersion::LATEST.0) + 1;
     let bytes = crate::envelope::FileKind::new(b"NUVALEND", version).encode(&());
     std::fs::write(data_directory.join("log.end"), bytes).expect("the directory is writable");
 }

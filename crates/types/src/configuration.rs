@@ -111,7 +111,7 @@ pub enum ClientRole {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConfigurationError {
-    #[error("format_version is {0}, and this program supports 1 to {latest}: upgrade it", latest = FormatVersion::MAX_SUPPORTED)]
+    #[error("format_version is {0}, and this program supports 1 to {latest}: upgrade it", latest = FormatVersion::LATEST)]
     UnsupportedVersion(FormatVersion),
     #[error("{setting} is {actual}, expected {min} to {max}")]
     OutOfRange { setting: &'static str, actual: usize, min: usize, max: usize },

@@ -38,13 +38,11 @@ impl FormatVersion {
     pub const V2: Self = Self(2);
     /// Since release 0.9.0.
     pub const V3: Self = Self(3);
-    /// The version of new ledgers.
-    pub const LATEST: Self = Self::V2;
-    /// The highest version that this release runs and verifies.
-    pub const MAX_SUPPORTED: Self = Self::V3;
+    /// The version of new ledgers, and the highest that this release runs and verifies.
+    pub const LATEST: Self = Self::V3;
 
     pub fn is_supported(self) -> bool {
-        (Self::V1..=Self::MAX_SUPPORTED).contains(&self)
+        (Self::V1..=Self::LATEST).contains(&self)
     }
 
     /// C12: whether members have names and further keys, digests cover only the root of their list, and

@@ -38,7 +38,7 @@ pub fn build_health_status(node_id: NodeId, health: &SharedHealth) -> proto::Get
         node_id: node_id.0.into(),
         state: proto::NodeState::Recovering.into(),
         version: VERSION.to_owned(),
-        max_format_version: FormatVersion::MAX_SUPPORTED.0.into(),
+        max_format_version: FormatVersion::LATEST.0.into(),
         is_ready: health.cause.is_none(),
         cause: health.cause.as_ref().map(|cause| cause.message.clone()).unwrap_or_default(),
         summary: health.format_summary(),

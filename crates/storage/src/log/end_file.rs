@@ -34,14 +34,14 @@ fn get_file_kind(format_version: FormatVersion) -> FileKind {
 pub(crate) fn read_end_file(tiers: &Tiers) -> Result<Option<RecordedEnd>, StorageError> {
     let path = tiers.get_path(FILE_NAME);
     let bytes = file::find_envelope_file(&path)?.unwrap_or_default();
-    get_file_kind(FormatVersion::MAX_SUPPORTED).decode_unchanged_schema(&bytes, &path)
+    get_file_kind(FormatVersion::LATEST).decode_unchanged_schema(&bytes, &path)
 }
 
 /// Returns the lowest version if the file is missing or damaged.
 pub(super) fn read_recorded_version(tiers: &Tiers) -> Result<FormatVersion, StorageError> {
     let path = tiers.get_path(FILE_NAME);
     let bytes = file::find_envelope_file(&path)?.unwrap_or_default();
-    let file = get_file_kind(FormatVersion::MAX_SUPPORTED).decode_any_version(&bytes, &path)?;
+    let file = get_file_kind(FormatVersion::LATEST).decode_any_version(&bytes, &path)?;
     Ok(file.map_or(FormatVersion::V1, |(version, _)| FormatVersion(version as u8)))
 }
 
