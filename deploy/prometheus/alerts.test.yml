@@ -344,6 +344,25 @@ tests:
             exp_annotations:
               summary: a lacks history, and fetches none.
 
+  - name: an incomplete key index alerts unless the node fetches history
+    interval: 1m
+    input_series:
+      - series: 'nuvale_key_index_missing_entries{job="nuvale", instance="a"}'
+        values: 5x20
+      - series: 'nuvale_history_complete{job="nuvale", instance="a"}'
+        values: 1x20
+      - series: 'nuvale_key_index_missing_entries{job="nuvale", instance="b"}'
+        values: 5x20
+      - series: 'nuvale_history_complete{job="nuvale", instance="b"}'
+        values: 0x20
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: NuvaleKeyIndexIncomplete
+        exp_alerts:
+          - exp_labels: { severity: warning, job: nuvale, instance: a }
+            exp_annotations:
+              summary: a cannot look up new idempotency keys.
+
   - name: an exposed enclave key alerts at once
     interval: 1m
     input_series:

@@ -176,6 +176,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks history, and fetches none."
 
+      # A rebuild reads 8 days of the log, which takes about 35 minutes per TB.
+      - alert: NuvaleKeyIndexIncomplete
+        expr: nuvale_key_index_missing_entries > 0 and nuvale_history_complete == 1
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} cannot look up new idempotency keys."
+
       # The timeout of an upload doubles when it expires, so `slow` errors can be over 5 minutes apart.
       - alert: NuvaleArchiveErrors
         expr: >

@@ -50,6 +50,8 @@ pub struct ClusterHealth {
     pub connected_voter_count: usize,
     /// Voters that are connected, report that they can vote, and whose votes are counted.
     pub available_voter_count: usize,
+    /// Those of them that can look up every idempotency key. A keyed append needs `max_faulty + 1`.
+    pub indexed_voter_count: usize,
     /// Voting and standby nodes that report that they can supply every committed entry.
     pub complete_node_count: usize,
     /// The same, with the nodes that share an archive counted once.
@@ -58,8 +60,8 @@ pub struct ClusterHealth {
     pub is_history_at_risk: bool,
     /// More enclaves are broken than the ledger tolerates.
     pub is_guarantee_lost: bool,
-    /// How many more failures leave a quorum and `max_faulty + 1` complete copies. A voter with a
-    /// broken enclave has failed already.
+    /// How many more failures leave a quorum, `max_faulty + 1` complete copies and as many key
+    /// indexes. A voter with a broken enclave has failed already.
     pub tolerated_failure_count: usize,
     /// The median over the available voters, which a node's catch-up does not raise.
     pub append_rate: u64,
@@ -192,6 +194,9 @@ impl ClusterView<'_> {
         let available =
             self.iter_voter_reports().filter(|(id, _)| !unavailable_nodes.contains_key(id));
         let intact = available.clone().filter(|(id, _)| !self.broken_enclave_ids.contains(id));
+        let indexed_voter_count = (available.clone())
+            .filter(|(_, report)| !report.causes.contains(&CauseKind::KeyIndexIncomplete))
+            .count();
         let rates = available.clone().map(|(_, report)| report.append_rate).collect();
         let wait_duration = measurements.get_wait_duration();
         let (append_state, append_rate) = self.assess_appends(rates, wait_duration);
@@ -204,6 +209,7 @@ impl ClusterView<'_> {
             max_faulty,
             connected_voter_count: self.count_connected_voters(),
             available_voter_count: available.count(),
+            indexed_voter_count,
             complete_node_count: self.iter_complete_reports().count(),
             complete_copy_count: self.count_complete_copies(),
             is_history_at_risk: self.count_spare_copies() == 0
@@ -211,7 +217,8 @@ impl ClusterView<'_> {
                 && impaired_nodes.values().flatten().any(|kind| kind.is_copy_incomplete()),
             is_guarantee_lost,
             tolerated_failure_count: match append_state.can_commit() && !is_guarantee_lost {
-                true => intact.count().saturating_sub(quorum).min(self.count_spare_copies()),
+                true => (intact.count().saturating_sub(quorum).min(self.count_spare_copies()))
+                    .min(indexed_voter_count.saturating_sub(max_faulty + 1)),
                 false => 0,
             },
             append_rate,

@@ -39,6 +39,7 @@ pub enum CauseKind {
     ArchiveFailing,
     ClockWrong,
     BlockTimeAhead,
+    KeyIndexIncomplete,
 }
 
 /// A cause despite which a node votes. Every other cause makes it unavailable.
@@ -65,6 +66,11 @@ pub(crate) const IMPAIRMENTS: &[Impairment] = &[
         kind: CauseKind::DataDamaged,
         description: "Data awaits repair",
         runbook: "Incomplete copies",
+    },
+    Impairment {
+        kind: CauseKind::KeyIndexIncomplete,
+        description: "The index of idempotency keys is incomplete",
+        runbook: "Incomplete key index",
     },
     Impairment {
         kind: CauseKind::ClockWrong,

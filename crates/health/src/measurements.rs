@@ -36,6 +36,8 @@ pub struct Measurements {
     pub batch_age: Duration,
     /// Set until a node that has joined from a snapshot has every block before it.
     pub missing_entry_count: Option<u64>,
+    /// The entries that may have a live idempotency key, and that the key index lacks.
+    pub unindexed_entry_count: u64,
     /// Committed blocks that are damaged or missing on the disk.
     pub damaged_block_count: u64,
     /// J7: whether some are in a signed loss, so that only a restored backup could repair them.
@@ -74,6 +76,7 @@ impl Measurements {
             lag: Duration::ZERO,
             batch_age: Duration::ZERO,
             missing_entry_count: None,
+            unindexed_entry_count: 0,
             damaged_block_count: 0,
             has_destroyed_blocks: false,
             damaged_page_count: 0,
@@ -164,6 +167,10 @@ impl Measurements {
             },
             check_damage(self.damaged_page_count, "index pages"),
             check_damage(self.damaged_file_count, "local files"),
+            (self.unindexed_entry_count > 0).then(|| {
+                let count = self.unindexed_entry_count;
+                KeyIndexIncomplete.with_message(format!("its key index lacks {count} entries"))
+            }),
             (self.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS).then(|| {
                 ClockWrong.with_message(format!("its clock is off by {} ms", self.clock_offset_ms))
             }),

@@ -59,6 +59,15 @@ impl HealthReport {
         !self.causes.iter().any(|kind| kind.is_copy_incomplete())
     }
 
+    /// The same report for a peer of release 0.8.0, which discards one with a cause that it does not know.
+    pub fn replace_new_causes(&self) -> Self {
+        let replace_cause = |&kind| match kind {
+            CauseKind::KeyIndexIncomplete => CauseKind::HistoryMissing,
+            kind => kind,
+        };
+        Self { causes: self.causes.iter().map(replace_cause).collect(), ..self.clone() }
+    }
+
     /// Whether peers should get this report at once if they have `previous`.
     pub fn is_urgent_after(&self, previous: &Self) -> bool {
         self.causes != previous.causes

@@ -45,7 +45,11 @@ impl Health {
         let Some(cluster) = &self.cluster else { return Severity::Warning };
         let has_stopped =
             !cluster.append_state.can_commit() && cluster.append_state != AppendState::Unknown;
-        if has_stopped || cluster.is_history_at_risk || !cluster.broken_enclave_ids.is_empty() {
+        if has_stopped
+            || cluster.have_keyed_appends_stopped()
+            || cluster.is_history_at_risk
+            || !cluster.broken_enclave_ids.is_empty()
+        {
             Severity::Critical
         } else if cluster.is_connecting || !cluster.list_runbooks().is_empty() {
             Severity::Warning
@@ -75,6 +79,7 @@ impl ClusterHealth {
         let margin = match self.tolerated_failure_count {
             _ if self.is_guarantee_lost => "but should be stopped".to_owned(),
             _ if self.is_connecting => "and this node is still connecting to its peers".to_owned(),
+            0 if self.have_keyed_appends_stopped() => "but not with idempotency keys".to_owned(),
             0 if available_voter_count == quorum => "but one more failure stops them".to_owned(),
             0 if self.is_history_at_risk => "but the history is at risk".to_owned(),
             0 if self.is_limited_by_shared_archive() => "but no copy is to spare".to_owned(),
@@ -99,6 +104,12 @@ impl ClusterHealth {
                                      whether appends are committing."
                 .to_owned(),
         }
+    }
+
+    fn have_keyed_appends_stopped(&self) -> bool {
+        self.append_state.can_commit()
+            && !self.is_connecting
+            && self.indexed_voter_count <= self.max_faulty
     }
 
     fn is_limited_by_shared_archive(&self) -> bool {

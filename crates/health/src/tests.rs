@@ -171,6 +171,22 @@ fn a_node_with_an_incomplete_copy_votes_and_is_ready_only_while_a_copy_is_to_spa
 }
 
 #[test]
+fn the_margin_counts_the_voters_with_a_complete_key_index() {
+    for (incomplete_count, expected_margin) in [(1, 2), (2, 2), (3, 1), (4, 0), (5, 0), (7, 0)] {
+        let health = assess_after(|own, view| {
+            own.unindexed_entry_count = 1;
+            edit_reports(view, 1..incomplete_count, |it| it.causes = vec![KeyIndexIncomplete]);
+        });
+        let (summary, has_stopped) = (health.format_summary(), incomplete_count > 4);
+        assert!(summary.contains("Runbook: Incomplete key index"), "{summary}");
+        assert_eq!(summary.contains("but not with idempotency keys"), has_stopped, "{summary}");
+        assert_eq!(health.get_severity() == Severity::Critical, has_stopped);
+        assert!(health.cause.is_none());
+        assert_eq!(health.cluster.unwrap().tolerated_failure_count, expected_margin);
+    }
+}
+
+#[test]
 fn nodes_that_share_an_archive_are_one_copy() {
     for (sharing_count, expected_margin) in [(1, 2), (3, 2), (4, 1), (5, 0), (7, 0)] {
         let health = assess_after(|_, view| {

@@ -20,6 +20,7 @@ mod faults;
 mod health;
 mod identity;
 mod init;
+mod key_index;
 mod keys;
 mod known_issues;
 mod log_gaps;

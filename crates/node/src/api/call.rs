@@ -280,11 +280,30 @@ impl<Role: CallerRole> Call<Role> {
     ) -> Result<T, Status> {
         match self.read_from_memory(&read)? {
             Some(value) => Ok(value),
-            None => {
-                let permit = self.caller.reads_for_appends.acquire_permit().await;
-                self.served.read_in_pool(&self.served.append_read_pool, permit, read).await
-            }
+            None => self.read_in_append_pool(read).await,
         }
+    }
+
+    /// Like [`Call::read_for_append`], and uses the pool once the key has exhausted its `inline_lookups`.
+    pub async fn read_for_lookup<T: Send + 'static>(
+        &self,
+        read: impl Read<T>,
+    ) -> Result<T, Status> {
+        let budget = &self.caller.inline_lookups;
+        let result = budget.try_run_read(Instant::now, || self.read_from_memory(&read));
+        match result.transpose()?.flatten() {
+            Some(value) => Ok(value),
+            None => self.read_in_append_pool(read).await,
+        }
+        .and_then(|value| self.check_role().map(|()| value))
+    }
+
+    async fn read_in_append_pool<T: Send + 'static>(
+        &self,
+        read: impl Read<T>,
+    ) -> Result<T, Status> {
+        let permit = self.caller.reads_for_appends.acquire_permit().await;
+        self.served.read_in_pool(&self.served.append_read_pool, permit, read).await
     }
 
     /// Returns `None` if `read` needs the disk.

@@ -69,8 +69,15 @@ impl CopyVerifiers {
         // The status comes second, so that it has all the damage that a finished pass has found.
         let progress = verifies_copy.then(|| verifier.poll_challenge(nonce, size)).transpose();
         let progress = progress.map_err(|error| Status::unavailable(error.to_string()))?;
-        if call.served.ledger.get_status().has_damage() {
+        let status = call.served.ledger.get_status();
+        if status.has_damage() {
             return Err(Status::unavailable("the node has damage that is not yet repaired"));
+        }
+        // Keyed appends need `max_faulty + 1` key indexes, so a wipe or a removal counts no copy without one.
+        if let count @ 1.. = status.unindexed_entry_count
+            && progress.is_some_and(|progress| progress.is_finished)
+        {
+            return Err(Status::unavailable(format!("its key index lacks {count} entries")));
         }
         // A pass reads the samples, and a client uses no digest before its end. Size 0 still checks the archive.
         let pass_answer = verifier.find_answer(nonce, size);

@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::server::TlsStream;
 
 use super::message::TRANSFER_TIMEOUT;
-use super::read_pool::{InlineReadBudget, ReadShare};
+use super::read_pool::{INLINE_LOOKUP_PERIOD, INLINE_READ_PERIOD, InlineReadBudget, ReadShare};
 use crate::budget::{Account, Budget, Charge};
 use crate::listener::{BufferedSocket, move_to_current_runtime};
 use crate::metrics::Metrics;
@@ -62,6 +62,7 @@ pub struct KeyLimits {
     pub requests: Arc<Account>,
     pub responses: Arc<Account>,
     pub inline_reads: InlineReadBudget,
+    pub inline_lookups: InlineReadBudget,
     pub reads: ReadShare,
     pub reads_for_appends: ReadShare,
 }
@@ -114,7 +115,8 @@ impl ConnectionTable {
                 sessions: Account::open_nested(&self.session_memory, Some(&self.memory)),
                 requests: Account::open(&self.memory),
                 responses: Account::open(&self.memory),
-                inline_reads: InlineReadBudget::new(Instant::now()),
+                inline_reads: InlineReadBudget::new(INLINE_READ_PERIOD, Instant::now()),
+                inline_lookups: InlineReadBudget::new(INLINE_LOOKUP_PERIOD, Instant::now()),
                 reads: ReadShare::new(MAX_READS_PER_KEY),
                 reads_for_appends: ReadShare::new(MAX_APPEND_READS_PER_KEY),
             })

@@ -9,7 +9,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::BytesMut;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::future::{AbortHandle, Aborted, BoxFuture, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, SinkExt, StreamExt};
@@ -34,6 +34,9 @@ const THREAD_COUNT: usize = 2;
 const TURN_INTERVAL: Duration = Duration::from_millis(1);
 /// A connection lets the others of its thread run after this many requests.
 const REQUESTS_PER_TURN: usize = 64;
+/// A connection with this many open lookups of keys reads no request while its key's lookups wait for the pool. A
+/// flood so waits in its sender's buffers, and not in the thread that the others' lookups need.
+const MAX_QUEUED_LOOKUP_COUNT: usize = 4;
 /// A longer write buffer is released once it is empty.
 const MAX_IDLE_BUFFER_BYTES: usize = 16 << 10;
 
@@ -63,6 +66,7 @@ pub async fn serve_framed_reads(
         charge,
         reads,
         cancellations,
+        lookup_ids: HashSet::default(),
         idle_timer: IdleTimer::new(),
     };
     poll_fn(|task| session.poll_until_closed(task)).await
@@ -107,6 +111,8 @@ struct Session {
     reads: FuturesUnordered<BoxFuture<'static, (FramedReadResponse, Option<Repetition>)>>,
     /// One for each of `reads`, by request ID.
     cancellations: HashMap<u32, AbortHandle>,
+    /// Of those of `reads` that look up keys.
+    lookup_ids: HashSet<u32>,
     idle_timer: IdleTimer,
 }
 
@@ -115,6 +121,12 @@ impl Session {
     fn poll_until_closed(&mut self, task: &mut Context<'_>) -> Poll<io::Result<()>> {
         for _ in 0..REQUESTS_PER_TURN {
             ready!(self.poll_finished_reads(task))?;
+            if self.lookup_ids.len() >= MAX_QUEUED_LOOKUP_COUNT
+                && self.caller.reads_for_appends.is_exhausted()
+            {
+                ready!(self.poll_flush(task))?;
+                return Poll::Pending;
+            }
             match self.frames.poll_next_unpin(task)? {
                 Poll::Ready(Some(request)) => self.handle_request(request)?,
                 Poll::Ready(None) => return Poll::Ready(Ok(())),
@@ -139,6 +151,7 @@ impl Session {
             };
             self.idle_timer.record_activity();
             self.cancellations.remove(&response.request_id);
+            self.lookup_ids.remove(&response.request_id);
             if let Some((request, delay)) = repetition {
                 self.start_query(response.request_id, Query::SelectEntries(request), delay)?;
             }
@@ -168,6 +181,9 @@ impl Session {
         let max_bytes = query.get_max_frame_bytes();
         if query.encoded_len() > max_bytes {
             return Err(io::Error::other(format!("a request exceeds {max_bytes} bytes")));
+        }
+        if matches!(query, Query::LookUpKeys(_) | Query::FindKeys(_)) {
+            self.lookup_ids.insert(request_id);
         }
         self.start_query(request_id, query, Duration::ZERO)
     }

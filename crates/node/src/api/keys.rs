@@ -1,6 +1,6 @@
 //! The lookups of idempotency keys: `LookUpKeys` (I1), and `FindKeys` for format version 2.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use nuvale_api::{encode_hashes, proto};
 use nuvale_storage::{KeyOutcome, LedgerReader, StorageError};
@@ -16,6 +16,26 @@ use super::read::get_visible_start;
 const MAX_APPEND_LOOKUP_KEYS: usize = 1024;
 /// What a response takes per key.
 const KEY_MATCH_BYTES: usize = 16;
+/// A key counts for one day longer than is promised.
+const MAX_CLIENT_CLOCK_LEAD: Duration = Duration::from_secs(24 * 3600);
+
+/// A key's age counts from its block's time. If that is too early, the key expires once the nodes' clocks are
+/// corrected, and only a client's clock can show that beforehand.
+fn check_client_time(call: &Call, client_time_ms: Option<u64>) -> Result<(), Status> {
+    let min_time = Duration::from_millis(client_time_ms.unwrap_or(0));
+    let min_time = min_time.saturating_sub(MAX_CLIENT_CLOCK_LEAD);
+    let get_ledger_time = || {
+        let certificate = call.served.ledger.get_certificate();
+        Duration::from_millis(certificate.map_or(0, |it| it.header.timestamp_ms))
+    };
+    if UNIX_EPOCH.elapsed().unwrap_or_default() >= min_time || get_ledger_time() >= min_time {
+        return Ok(());
+    }
+    Err(Status::unavailable(
+        "the client's clock is over a day ahead of the node's, so idempotency keys could expire \
+         early: correct the wrong clock",
+    ))
+}
 
 fn decode_keys(call: &Call, key_digests: &[u8]) -> Result<(MemberId, Vec<KeyDigest>), Status> {
     let ClientRole::Member(member_id) = call.role else {
@@ -37,7 +57,7 @@ async fn run_lookup<T: Send + 'static>(
     read: impl Read<T>,
 ) -> Result<T, Status> {
     match key_count <= MAX_APPEND_LOOKUP_KEYS {
-        true => call.read_for_append(read).await.and_then(|it| call.check_role().map(|()| it)),
+        true => call.read_for_lookup(read).await,
         false => call.read_ledger(key_count * KEY_MATCH_BYTES, read).await,
     }
 }
@@ -48,6 +68,7 @@ pub async fn look_up_keys(
 ) -> Result<proto::LookUpKeysResponse, Status> {
     let proto::LookUpKeysRequest { min_size, wait_ms, client_time_ms, .. } = request;
     let (member_id, digests) = decode_keys(&call, &request.key_digests)?;
+    check_client_time(&call, client_time_ms)?;
     if call.served.committed_size.get_size() < min_size {
         call.wait_for_size(proto::Freshness { min_size, wait_ms, ..Default::default() }).await?;
     }
@@ -102,6 +123,7 @@ pub async fn find_keys(
     request: proto::FindKeysRequest,
 ) -> Result<proto::FindKeysResponse, Status> {
     let (member_id, digests) = decode_keys(&call, &request.key_digests)?;
+    check_client_time(&call, request.client_time_ms)?;
     let (stream, length) =
         (StreamKey { member_id, stream_id: KEYED_STREAM_ID }, request.min_length);
     let wait = get_wait(proto::Freshness { wait_ms: request.wait_ms, ..Default::default() });

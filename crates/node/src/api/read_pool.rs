@@ -18,9 +18,11 @@ const APPEND_THREAD_COUNT: usize = 8;
 /// Against a thread of the default priority, a read gets a quarter of a contended core. Less
 /// would delay commits, which wait for a read that is preempted while it has the index locked.
 const NICE_INCREMENT: i32 = 5;
-/// One key's reads run outside the pool for at most `MAX_INLINE_DURATION` in each such period.
-const INLINE_PERIOD: Duration = Duration::from_millis(50);
-const MAX_INLINE_DURATION: Duration = Duration::from_millis(10);
+/// One key's reads run outside the pool for at most a fifth of each such period.
+pub const INLINE_READ_PERIOD: Duration = Duration::from_millis(50);
+/// The same for its lookups of idempotency keys. They are short, and the appends of others wait behind them.
+pub const INLINE_LOOKUP_PERIOD: Duration = Duration::from_millis(5);
+const INLINE_SHARE_DIVISOR: u32 = 5;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -48,6 +50,10 @@ impl ReadShare {
         Self(Arc::new(Semaphore::new(job_count)))
     }
 
+    pub fn is_exhausted(&self) -> bool {
+        self.0.available_permits() == 0
+    }
+
     pub async fn acquire_permit(&self) -> ReadPermit {
         self.0.clone().acquire_owned().await.expect("the semaphore stays open")
     }
@@ -57,13 +63,14 @@ impl ReadShare {
 pub struct InlineReadBudget(BargingMutex<InlinePeriod>);
 
 struct InlinePeriod {
+    length: Duration,
     start: Instant,
     used_duration: Duration,
 }
 
 impl InlineReadBudget {
-    pub fn new(now: Instant) -> Self {
-        Self(BargingMutex::new(InlinePeriod { start: now, used_duration: Duration::ZERO }))
+    pub fn new(length: Duration, now: Instant) -> Self {
+        Self(BargingMutex::new(InlinePeriod { length, start: now, used_duration: Duration::ZERO }))
     }
 
     /// Runs `read` on this thread, or returns `None` if the current period's budget is exhausted. An excess
@@ -75,10 +82,10 @@ impl InlineReadBudget {
     ) -> Option<T> {
         let start = get_time();
         let mut period = self.0.lock();
-        if start >= period.start + INLINE_PERIOD {
-            *period = InlinePeriod { start, used_duration: Duration::ZERO };
+        if start >= period.start + period.length {
+            (period.start, period.used_duration) = (start, Duration::ZERO);
         }
-        if period.used_duration >= MAX_INLINE_DURATION {
+        if period.used_duration >= period.length / INLINE_SHARE_DIVISOR {
             return None;
         }
         drop(period);
@@ -186,10 +193,12 @@ mod tests {
 
     use super::*;
 
+    const MAX_INLINE_DURATION: Duration = Duration::from_millis(10);
+
     #[test]
     fn inline_reads_stop_at_the_budget_and_resume_in_the_next_period() {
         let now = Cell::new(Instant::now());
-        let budget = InlineReadBudget::new(now.get());
+        let budget = InlineReadBudget::new(INLINE_READ_PERIOD, now.get());
         let count_reads = |duration| {
             let run_read = |_| budget.try_run_read(|| now.get(), || now.set(now.get() + duration));
             (0..20).map_while(run_read).count()
@@ -197,9 +206,9 @@ mod tests {
         assert_eq!(count_reads(MAX_INLINE_DURATION / 4), 4);
         now.set(now.get() + MAX_INLINE_DURATION);
         assert_eq!(count_reads(Duration::ZERO), 0);
-        now.set(now.get() + INLINE_PERIOD);
+        now.set(now.get() + INLINE_READ_PERIOD);
         assert_eq!(count_reads(3 * MAX_INLINE_DURATION), 1);
-        now.set(now.get() + INLINE_PERIOD);
+        now.set(now.get() + INLINE_READ_PERIOD);
         assert_eq!(count_reads(MAX_INLINE_DURATION / 4), 4);
     }
 

@@ -152,6 +152,7 @@ impl Sampler {
             batch_age: get_age(status.oldest_batch_at).min(self.observation.get_duration()),
             missing_entry_count: (storage.history.filter(|history| !history.is_complete))
                 .map(|history| history.missing_entry_count),
+            unindexed_entry_count: storage.unindexed_entry_count,
             clock_offset_ms: clock_offset_ms.unwrap_or(0),
             block_time_offset: median_ms.map(measure_block_time_offset).unwrap_or_default(),
             damaged_block_count: storage.damaged_block_count,
@@ -213,7 +214,14 @@ impl Sampler {
             self.recipient_ids.clear();
         }
         for &peer_id in view.connected_ids.difference(&self.recipient_ids) {
-            let frame = Frame::Health(encode(report).into());
+            let knows_all_causes = view.committee.format_version().has_key_conflicts()
+                || view.reports.get(&peer_id).is_some_and(|it| it.version == report.version);
+            let encoded = if knows_all_causes {
+                encode(report)
+            } else {
+                encode(&report.replace_new_causes())
+            };
+            let frame = Frame::Health(encoded.into());
             peers.send_frame(peer_id, Channel::Control, frame);
         }
         self.recipient_ids.clone_from(&view.connected_ids);

@@ -28,6 +28,12 @@ pub fn register_storage(registry: &mut Registry, status: &StorageStatus) {
             status.history.map_or(0, |it| it.lost_entry_count) as f64,
         ),
         ("history_complete", "1 if the node has every block that is not lost", is_complete.into()),
+        ("key_index_keys", "Idempotency keys on the disk", status.indexed_key_count as f64),
+        (
+            "key_index_missing_entries",
+            "Entries that may have a live idempotency key, and that the key index lacks",
+            status.unindexed_entry_count as f64,
+        ),
         (
             "storage_damaged_blocks",
             "Blocks that await a copy from a peer",

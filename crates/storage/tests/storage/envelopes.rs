@@ -20,7 +20,7 @@ use crate::join::build_snapshot;
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
 
-fn build_flushing_options() -> StorageOptions {
+pub fn build_flushing_options() -> StorageOptions {
     StorageOptions { time_index_save_interval: Duration::ZERO, ..build_options() }
 }
 
@@ -251,7 +251,7 @@ fn a_key_counts_for_over_seven_days_and_then_expires() {
     assert_eq!(find_keys().unwrap(), [None, Some(21)]);
 }
 
-fn add_keyed_entries(history: &mut History, member_id: u32, key: &str, count: usize) {
+pub fn add_keyed_entries(history: &mut History, member_id: u32, key: &str, count: usize) {
     let envelope = Envelope {
         idempotency_key: Some(key.into()),
         reference: Some("reference".into()),
@@ -275,7 +275,7 @@ fn find_key(
 }
 
 /// Member 0 appends each key on its day.
-fn build_dated_keys(keys: &[(&str, u64)]) -> History {
+pub fn build_dated_keys(keys: &[(&str, u64)]) -> History {
     let mut history = History::with_blocks(0);
     for (key, day) in keys {
         history.builder.timestamp_ms = day * DAY_MS;
@@ -382,8 +382,26 @@ fn a_run_of_release_0_8_0_is_searched_without_a_rebuild() {
     add_enveloped_blocks(&mut history, 25..45);
     commit_with_runs(&mut node, &history, directory.path());
     wait_until("the new runs are merged", || list_run_files(directory.path()).len() <= 9);
-    check_searches(&node.storage.ledger, &history).unwrap();
+    wait_until_searchable(&node, &history);
     assert_eq!(fs::read(path).unwrap(), stored);
+}
+
+/// A file at the key index's path keeps the node from building it.
+#[test]
+fn keys_are_found_in_a_run_of_release_0_8_0_until_the_key_index_is_built() {
+    let (directory, mut history) = (tempfile::tempdir().unwrap(), build_history_of_short_terms());
+    TestNode::open(directory.path(), build_options()).commit(&history.commits);
+    let [path] = &list_run_files(directory.path())[..] else { panic!("expected one run") };
+    fs::write(path, include_bytes!("../fixtures/envelopes-0.8.0.run")).unwrap();
+    fs::remove_dir_all(directory.path().join("index/keys")).ok();
+    fs::write(directory.path().join("index/keys"), "").unwrap();
+
+    let mut node = TestNode::open(directory.path(), build_options());
+    add_enveloped_blocks(&mut history, 25..28);
+    node.commit(node.get_missing(&history));
+    wait_until_searchable(&node, &history);
+    let status = node.storage.ledger.get_status();
+    assert_eq!((status.unindexed_entry_count, status.indexed_key_count), (0, 0));
 }
 
 #[test]

@@ -7,15 +7,17 @@ use std::sync::Arc;
 use nuvale_execution::{
     CommittedState, JoinSnapshot, LossDeclaration, LostRange, LostRanges, SignedLoss,
 };
-use nuvale_storage::{RecordKind, StorageError, StorageOptions, install_join_snapshot};
-use nuvale_types::Epoch;
+use nuvale_storage::{KeyOutcome, RecordKind, StorageError, StorageOptions, install_join_snapshot};
 use nuvale_types::merkle::{SubtreeSource, prove_inclusion, verify_inclusion};
+use nuvale_types::{Epoch, Position};
 use rustix::io::Errno;
 use tempfile::tempdir;
 
 use crate::disk_faults::{BadPages, locate_page};
+use crate::envelopes::add_keyed_entries;
 use crate::harness::*;
 use crate::join::build_snapshot;
+use crate::key_index::{look_up_key, wait_for_outcome};
 
 /// The blocks with these indexes are lost, and the certificates of those from `CERTIFIED_COUNT` on.
 const LOST_INDEXES: std::ops::Range<usize> = 23..30;
@@ -389,4 +391,37 @@ fn a_part_of_the_history_is_split_below_the_joined_part() {
     node.commit(&history.commits[history.commits.len() - 1..]);
     assert!(!node.storage.is_state_unconfirmed());
     assert_only_lost_entries_are_refused(&history, &node);
+}
+
+/// Member 0 has a lost key. Member 1 has keys on both sides of the loss, and member 2 only before it.
+#[test]
+fn a_signed_loss_makes_only_the_keys_of_its_members_unknown() {
+    let keys =
+        [(3, 0, "early"), (4, 1, "early"), (5, 2, "early"), (25, 0, "lost"), (40, 1, "late")];
+    let mut history = History::with_blocks(0);
+    for index in 0..300 {
+        history.builder.timestamp_ms = index as u64 + 1;
+        match keys.iter().find(|key| key.0 == index) {
+            Some((_, member_id, key)) => add_keyed_entries(&mut history, *member_id, key, 1),
+            None => history.add_blocks(1),
+        }
+    }
+    let get_use = |index| KeyOutcome::Used(Position(get_size(&history, index)));
+    let (directory, lost) = (tempdir().unwrap(), build_lost_ranges(&history, true));
+    let resume = build_snapshot(&history, LOST_INDEXES.end).state().clone();
+    copy_history(&history, directory.path(), &lost, resume);
+    let node = open_with_loss(directory.path(), &lost);
+    for (member_id, key, expected) in [
+        (1, "early", get_use(4)),
+        (1, "late", get_use(40)),
+        (1, "new", KeyOutcome::Absent),
+        (2, "early", get_use(5)),
+        (2, "new", KeyOutcome::Absent),
+    ] {
+        wait_for_outcome(&node, member_id, key, expected);
+    }
+    for key in ["early", "lost", "new"] {
+        assert_eq!(look_up_key(&node, 0, key, None), KeyOutcome::Unknown, "{key}");
+    }
+    assert_eq!(node.storage.ledger.get_status().unindexed_entry_count, 0);
 }

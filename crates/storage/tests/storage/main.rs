@@ -16,6 +16,7 @@ mod faulty_store;
 mod full_disk;
 mod harness;
 mod join;
+mod key_index;
 mod known_damage;
 mod log_gaps;
 mod lost_files;

@@ -1,6 +1,7 @@
 //! The protocol for framed reads, spoken without the SDK.
 
 use std::cell::Cell;
+use std::time::UNIX_EPOCH;
 
 use futures::future::join_all;
 use futures::{SinkExt, StreamExt};
@@ -8,8 +9,12 @@ use nuvale_api::encode_hashes;
 use nuvale_api::files::read_key_file;
 use nuvale_api::framing::{Answer, FRAMED_READ_PROTOCOL, MAX_PIPELINED_READS, MessageCodec, Query};
 use nuvale_api::proto::leaf::Content;
-use nuvale_api::proto::{FramedReadRequest, FramedReadResponse, Freshness, ReadRequest};
-use nuvale_types::{Digest, MemberId};
+use nuvale_api::proto::{
+    FramedReadRequest, FramedReadResponse, Freshness, KeyUse, LookUpKeysRequest,
+    LookUpKeysResponse, ReadRequest,
+};
+use nuvale_types::envelope::KeyDigest;
+use nuvale_types::{Committee, Digest, MemberId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::codec::Framed;
 
@@ -96,19 +101,70 @@ async fn a_page_without_entries_marks_only_those_that_the_caller_may_see() {
     assert_eq!(contents, [Content::OmittedEntryHash(own_hash), Content::LeafHash(other_hash)]);
 }
 
-/// It counts the busy member's responses during each read, so it does not depend on the machine's speed.
 #[tokio::test]
 async fn the_reads_of_large_entries_from_memory_do_not_starve_another_member() {
-    const CONNECTION_COUNT: usize = 64;
-    const OPEN_REQUEST_COUNT: u32 = 64;
     let cluster = TestCluster::start(4).await;
     cluster.append_lines(0, &generate_lines(60_000, 8)).await;
     let freshness = Some(Freshness { known_size: 8, min_size: 0, wait_ms: 10_000 });
     let read = ReadRequest { freshness, max_count: 8, omits_entries: true, ..Default::default() };
-    let build_request =
-        |request_id| FramedReadRequest { request_id, query: Some(Query::Read(read)) };
-    let mut other_frames = open_connection(&cluster, MemberId(1)).await;
-    let connections = (0..CONNECTION_COUNT).map(|_| open_connection(&cluster, MemberId(0)));
+    assert_flood_starves_no_other_member(&cluster, Query::Read(read)).await;
+}
+
+fn build_lookup(cluster: &TestCluster, key_digests: Vec<u8>) -> LookUpKeysRequest {
+    let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();
+    LookUpKeysRequest {
+        genesis_digest: encode_hashes(&[genesis.genesis_block().digest]),
+        key_digests: key_digests.into(),
+        min_size: 1,
+        wait_ms: 10_000,
+        client_time_ms: None,
+    }
+}
+
+#[tokio::test]
+async fn the_key_lookups_of_one_member_do_not_starve_another() {
+    let cluster = TestCluster::start(4).await;
+    cluster.append_lines(0, "entry").await;
+    let lookup = build_lookup(&cluster, vec![7; 512 * 16]);
+    assert_flood_starves_no_other_member(&cluster, Query::LookUpKeys(lookup)).await;
+}
+
+#[tokio::test]
+async fn a_key_lookup_needs_the_current_epoch_and_a_clock_that_is_not_days_ahead() {
+    let cluster = TestCluster::start(4).await;
+    let append = cluster.invoke_as_member(0, "append --idempotency-key used -");
+    append.with_input("payment").run().await.expect_exit_code(0);
+    let digests = ["new", "used"].map(|key| KeyDigest::compute(MemberId(0), key).0);
+    let lookup = build_lookup(&cluster, digests.concat());
+    let mut frames = open_connection(&cluster, MemberId(0)).await;
+    let mut send_lookup = async |lookup| {
+        let query = Some(Query::LookUpKeys(lookup));
+        frames.send(FramedReadRequest { request_id: 1, query }).await.unwrap();
+        frames.next().await.unwrap().unwrap().into_result()
+    };
+    let add_hours = |hour_count: u64| LookUpKeysRequest {
+        client_time_ms: Some(
+            UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + hour_count * 3_600_000,
+        ),
+        ..lookup.clone()
+    };
+    let last_uses = vec![KeyUse { key_index: 1, position: 0 }];
+    let expected = LookUpKeysResponse { size: 1, last_uses, ..Default::default() };
+    assert_eq!(send_lookup(add_hours(23)).await.unwrap(), Answer::LookUpKeys(expected));
+    let status = send_lookup(add_hours(25)).await.unwrap_err();
+    assert!(status.message().contains("over a day ahead"), "{status}");
+    let outdated = LookUpKeysRequest { genesis_digest: vec![0; 32].into(), ..lookup.clone() };
+    let expected = LookUpKeysResponse { other_epoch: Some(0), ..Default::default() };
+    assert_eq!(send_lookup(outdated).await.unwrap(), Answer::LookUpKeys(expected));
+}
+
+/// It counts the busy member's responses during each `query` of another, so it does not depend on the machine's speed.
+async fn assert_flood_starves_no_other_member(cluster: &TestCluster, query: Query) {
+    const CONNECTION_COUNT: usize = 64;
+    const OPEN_REQUEST_COUNT: u32 = 64;
+    let build_request = |request_id| FramedReadRequest { request_id, query: Some(query.clone()) };
+    let mut other_frames = open_connection(cluster, MemberId(1)).await;
+    let connections = (0..CONNECTION_COUNT).map(|_| open_connection(cluster, MemberId(0)));
     let response_count = Cell::new(0);
     let run_busy_member =
         join_all(join_all(connections).await.into_iter().map(async |mut frames| {

@@ -1,7 +1,6 @@
 //! Tests of the known issues, each of which is expected to fail.
 
 mod epoch_changes;
-mod keyed_appends;
 mod log_gaps;
 mod operations;
 mod storage;

@@ -120,9 +120,9 @@ impl Compaction {
 
     /// Their positions become gaps.
     fn remove_runs(&mut self, ledger: &Ledger) -> Result<(), Interruption> {
-        let [_, start] = ledger.get_retention_starts();
+        let end = ledger.get_deletion_end();
         let mut runs = ledger.keys.tables.read().runs.clone();
-        runs.retain(|run| run.file.is_damaged() || run.file.positions.end <= start);
+        runs.retain(|run| run.file.is_damaged() || run.file.positions.end <= end);
         for run in runs {
             match run.file.is_damaged() {
                 true => ledger.remove_damaged_run(&run.file)?,

@@ -101,7 +101,7 @@ pub(in crate::ledger) struct KeyIndex {
     pub(super) filter_lock: Mutex<()>,
     /// The time of the last flush. Held during a flush.
     pub(super) flush_time: Mutex<Instant>,
-    /// By days since 1970: the first position whose block time is on or after that day.
+    /// By days since 1970: the first position of the keys that count like those of that day.
     pub(super) day_starts: RwLock<BTreeMap<u64, u64>>,
 }
 
