@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 
 from .encoding import Json
-from .history import KEYED_STREAM_ID
+from .history import MIN_KEYED_STREAM_ID
 from .operations import APPEND_KINDS, Operation
 from .record import Findings
 from .timeline import Timeline
@@ -18,15 +18,20 @@ def get_content(entry: Json) -> Json:
     return {"payload_base64": entry["payload_base64"]} | fields
 
 
+def get_requested_stream(entry: Json) -> int | None:
+    """The `stream` of the request of `entry`. A keyed request has none."""
+    return None if entry["stream_id"] >= MIN_KEYED_STREAM_ID else int(entry["stream_id"])
+
+
 def check_appends(operations: list[Operation], timeline: Timeline, findings: Findings) -> None:
     positions: dict[str, int] = {}
     for position, entry in timeline.entries.items():
         first = positions.setdefault(entry["payload_base64"], position)
         findings.expect(first == position, "exactly-once", f"{position} repeats position {first}")
         check_origin(position, timeline, findings)
-    streams: dict[tuple[int, int], list[Json]] = defaultdict(list)
+    streams: dict[tuple[int, int | None], list[Json]] = defaultdict(list)
     for entry in timeline.entries.values():
-        streams[entry["member_id"], entry["stream_id"]].append(entry)
+        streams[entry["member_id"], get_requested_stream(entry)].append(entry)
     new_receipt_counts: Counter[int] = Counter()
     appends = [operation for operation in operations if operation.request["kind"] in APPEND_KINDS]
     for operation in appends:
@@ -36,7 +41,7 @@ def check_appends(operations: list[Operation], timeline: Timeline, findings: Fin
         is_kept = set(acknowledged) <= set(found) and None not in found[: response.committed_count]
         is_kept &= response.status != "succeeded" or acknowledged == found
         findings.expect(is_kept, "P1", f"{operation} got {acknowledged}, and is at {found}")
-        stream = streams[operation.identity.member_id, request.get("stream", KEYED_STREAM_ID)]
+        stream = streams[operation.identity.member_id, request.get("stream")]
         if response.status == "refused" and response.code:
             check_refusal(operation, stream, timeline, findings)
         if response.repeat_count is not None:
@@ -61,7 +66,7 @@ def check_origin(position: int, timeline: Timeline, findings: Findings) -> None:
         for operation, index in timeline.attempts.get(entry["payload_base64"], [])
         if operation.identity.member_id == entry["member_id"]
         and operation.request["entries"][index] == get_content(entry)
-        and operation.request.get("stream", KEYED_STREAM_ID) == entry["stream_id"]
+        and operation.request.get("stream") == get_requested_stream(entry)
         and operation.request.get("first_sequence", entry["sequence"] - index) + index
         == entry["sequence"]
     ]

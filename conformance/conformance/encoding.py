@@ -108,6 +108,9 @@ CERTIFIER_FIELDS = {
     "standby_nodes": NODES,
     "operators": CLIENTS,
 }
+KEYED_STREAMS = define_structure(first_stream_id=U32, generation_length=U32)
+KEYED_STREAM_COUNT = 1024
+DEFAULT_KEYED_STREAMS = {"first_stream_id": 4_294_966_271, "generation_length": 1 << 20}
 COMPLETE_MEMBER = define_structure(
     id=U32,
     name=define_option(encode_string),
@@ -128,15 +131,20 @@ def encode_member(member: Json) -> bytes:
 
 
 def complete_configuration(configuration: Json) -> Json:
-    """Adds the empty lists that TOML and JSON may omit."""
+    """Adds the defaults that TOML and JSON may omit."""
+    if configuration["format_version"] >= 3:
+        stated = configuration.get("keyed_streams", {})
+        configuration = configuration | {"keyed_streams": DEFAULT_KEYED_STREAMS | stated}
     return {"standby_nodes": [], "auditors": [], "members": []} | configuration
 
 
 def encode_configuration(configuration: Json, encode_members: Encoder) -> bytes:
     """Version 1 ignores `encode_members`."""
     members = CLIENTS if configuration["format_version"] == 1 else encode_members
-    encode = define_structure(**CERTIFIER_FIELDS, auditors=CLIENTS, members=members)
-    return encode(complete_configuration(configuration))
+    fields = CERTIFIER_FIELDS | {"auditors": CLIENTS, "members": members}
+    if configuration["format_version"] >= 3:
+        fields["keyed_streams"] = KEYED_STREAMS
+    return define_structure(**fields)(complete_configuration(configuration))
 
 
 BLOCK_ID = define_structure(view=U64, height=U64, digest=DIGEST)

@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from collections import Counter, defaultdict
 
-from .history import KEYED_STREAM_ID, compute_fingerprint
+from .history import MIN_KEYED_STREAM_ID, compute_fingerprint
 from .ledger import Ledger
 from .record import Findings, Record
 
@@ -16,7 +16,7 @@ def check_envelopes(record: Record, ledger: Ledger, findings: Findings) -> None:
         for member_id in recipients:
             inboxes[member_id].append((position, salt))
         positions_by_reference[reference].append(position)
-        if key is not None and ledger.leaves["stream_id"][position] == KEYED_STREAM_ID:
+        if key is not None and ledger.leaves["stream_id"][position] >= MIN_KEYED_STREAM_ID:
             key_counts[int(ledger.leaves["member_id"][position]), key] += 1
     for (member_id, key), count in key_counts.items():
         findings.expect(count == 1, "exactly-once", f"member {member_id} has {key!r} {count} times")

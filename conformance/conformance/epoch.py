@@ -12,7 +12,9 @@ from nacl.signing import VerifyKey
 from .configuration import encode_certifiers, encode_signed_configuration, list_members
 from .encoding import (
     CHECKPOINT,
+    DEFAULT_KEYED_STREAMS,
     DIGEST,
+    KEYED_STREAM_COUNT,
     SIGNATURE,
     U64,
     InvalidError,
@@ -165,8 +167,12 @@ def validate_configuration(configuration: Json) -> None:
     unique_values = [node["id"] for node in nodes] + keys + addresses
     id_lists = [[item["id"] for item in configuration[name]] for name in NODE_LISTS + CLIENT_LISTS]
     voter_count, limits = len(configuration["nodes"]), configuration["limits"]
+    keyed_streams = configuration.get("keyed_streams", DEFAULT_KEYED_STREAMS)
+    generation_length = keyed_streams["generation_length"]
+    max_generation_length = DEFAULT_KEYED_STREAMS["generation_length"]
+    min_generation_length = 1 if configuration["test_ledger"] else max_generation_length
     conditions = {
-        "format_version": configuration["format_version"] in (1, 2),
+        "format_version": configuration["format_version"] in (1, 2, 3),
         "order of IDs": all(map(is_ascending, id_lists)),
         "uniqueness": len(set(unique_values)) == len(unique_values),
         "members": all(map(is_valid_member, members)) and len(set(names)) == len(names),
@@ -175,6 +181,8 @@ def validate_configuration(configuration: Json) -> None:
         "max_faulty": 3 * configuration["max_faulty"] < voter_count,
         "max_entry_bytes": 1 <= limits["max_entry_bytes"] <= 1_000_000,
         "max_streams_per_member": 1 <= limits["max_streams_per_member"] <= 65_536,
+        "first_stream_id": keyed_streams["first_stream_id"] + KEYED_STREAM_COUNT < 1 << 32,
+        "generation_length": min_generation_length <= generation_length <= max_generation_length,
         "addresses": all(map(is_valid_address, addresses)),
         "keys": all(map(crypto_core_ed25519_is_valid_point, keys)),
         "commit_rule": configuration["commit_rule"] == "hybrid" or configuration["test_ledger"],

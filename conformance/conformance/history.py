@@ -12,7 +12,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from .encoding import Json, require
+from .encoding import DEFAULT_KEYED_STREAMS, Json, require
 
 Table = NDArray[Any]
 
@@ -40,7 +40,8 @@ APPEND = np.dtype(
     ]
 )
 OUTCOME_OFFSET = 32
-KEYED_STREAM_ID = 0xFFFFFFFF
+MIN_KEYED_STREAM_ID = DEFAULT_KEYED_STREAMS["first_stream_id"]
+"""The streams from here on are those of a new ledger's keys, in format versions 2 and 3."""
 
 
 class Outcome(IntEnum):

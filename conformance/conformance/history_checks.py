@@ -4,7 +4,7 @@ from collections import defaultdict
 
 import numpy as np
 
-from .history import APPEND, KEYED_STREAM_ID, History, Outcome, Read, Table, compute_fingerprint
+from .history import APPEND, MIN_KEYED_STREAM_ID, History, Outcome, Read, Table, compute_fingerprint
 from .ledger import Ledger, group_values
 from .record import Findings, Record
 
@@ -25,7 +25,7 @@ def check_histories(record: Record, ledger: Ledger, findings: Findings) -> None:
             check_read(read, ledger, findings)
         for index, connection in history.connections.items():
             own_appends = appends.pop(index, np.empty(0, APPEND))
-            positions = streams.get(connection[:2], np.empty(0, np.int64))
+            positions = list_connection_positions(streams, *connection[:2])
             offsets = ledger.leaves["counter"][positions] - np.uint64(connection.first_counter)
             is_own = offsets < int(own_appends["entry_count"].sum())
             is_own &= ledger.leaves["is_generated"][positions]
@@ -43,6 +43,17 @@ def check_histories(record: Record, ledger: Ledger, findings: Findings) -> None:
         is_of_bench = stream_id != 0 and member_id not in worker_member_ids
         if is_of_bench and len(forged := positions[~is_submitted[positions]]):
             findings.add_violation("no-forged-entry", f"no client sent position {forged[0]}")
+
+
+def list_connection_positions(
+    streams: dict[tuple[int, int], Table], member_id: int, stream_id: int
+) -> Table:
+    """A keyed connection may use any of its member's keyed streams."""
+    empty = np.empty(0, np.int64)
+    if stream_id < MIN_KEYED_STREAM_ID:
+        return streams.get((member_id, stream_id), empty)
+    keys = [key for key in streams if key[0] == member_id and key[1] >= MIN_KEYED_STREAM_ID]
+    return np.sort(np.concatenate([empty, *(streams[key] for key in keys)]))
 
 
 def expand_runs(firsts: Table, counts: Table) -> Table:
@@ -79,7 +90,7 @@ def check_appends(
     expect_all(occurrences <= 1, "exactly-once", "the ledger has a duplicate of entry")
     is_rejected = np.isin(outcomes, (Outcome.REJECTED, Outcome.REFUSED))
     expect_all(~is_rejected | (occurrences == 0), "exactly-once", "the ledger has rejected entry")
-    is_keyed = ledger.leaves["stream_id"][positions[1:]] == KEYED_STREAM_ID
+    is_keyed = ledger.leaves["stream_id"][positions[1:]] >= MIN_KEYED_STREAM_ID
     is_ordered = is_keyed | (np.diff(entry_indexes) >= 0)
     expect_all(is_ordered, "stream-order", "an earlier entry follows its leaf")
     findings.counts["unknown_entries_in_ledger"] += int(

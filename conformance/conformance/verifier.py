@@ -248,6 +248,9 @@ class Verifier:
             require(configuration[name] == epoch.configuration[name], f"the change alters {name}")
         version_step = configuration["format_version"] - epoch.configuration["format_version"]
         require(version_step >= 0, "the change lowers format_version")
+        if keyed_streams := epoch.configuration.get("keyed_streams"):
+            is_unchanged = configuration["keyed_streams"] == keyed_streams
+            require(is_unchanged, "the change alters keyed_streams")
         leaf_hash = hash_configuration_record(record)
         if is_recovery(proof):
             verify_recovery_header(certificate["header"], record)

@@ -160,6 +160,7 @@ def test_version_1_output_verifies_only_unaltered(name: str) -> None:
     [
         "receipt",
         "version_2_receipt",
+        "version_3_receipt",
         "evidence",
         "cutoff",
         "epoch_proof",
