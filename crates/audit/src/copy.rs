@@ -445,7 +445,7 @@ impl LedgerCopy {
             let header = &stored.block.header;
             let size = self
                 .replay
-                .execute_uncommitted(header, &batches, SkipList::EMPTY)
+                .execute_uncommitted(header, &batches, &stored.block.skipped_submissions)
                 .ok()?
                 .checkpoint
                 .size;

@@ -38,7 +38,7 @@ impl AuditCheckpoint {
 
     pub fn encode(&self) -> Vec<u8> {
         let content = encode(&EncodedCheckpoint {
-            state: self.state.encode(),
+            state: self.state.clone().without_key_window().encode(),
             totals: self.totals,
             block_offsets: self.block_offsets.clone(),
         });

@@ -12,8 +12,8 @@ use nuvale_api::resolver::resolve_address;
 pub use nuvale_operator_rules::ChallengeAnswer;
 use nuvale_types::encoding::decode;
 use nuvale_types::{
-    Block, Epoch, FormatVersion, Height, NodeId, NodeIdentity, VerifiedCertificate, VerifyError,
-    View,
+    Block, Epoch, FormatVersion, Height, NodeId, NodeIdentity, StreamId, VerifiedCertificate,
+    VerifyError, View,
 };
 use tokio::time::timeout;
 
@@ -70,6 +70,8 @@ pub struct NodeStatus {
     pub lost_entry_count: u64,
     /// The positions that are missing or lost. `None` during a start.
     pub history_gaps: Option<Vec<Range<u64>>>,
+    /// Set only for [`Client::find_free_keyed_streams`].
+    pub free_keyed_stream_id: Option<StreamId>,
 }
 
 impl NodeStatus {
@@ -219,6 +221,7 @@ impl Node {
             missing_entry_count: status.missing_entry_count,
             lost_entry_count: status.lost_entry_count,
             history_gaps: decode_history_gaps(&status.history_gaps)?,
+            free_keyed_stream_id: status.free_keyed_stream_id.map(StreamId),
             summary: status.summary,
         })
     }

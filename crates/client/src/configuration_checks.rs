@@ -2,18 +2,41 @@
 
 use std::time::{Duration, Instant};
 
+use nuvale_api::proto::GetStatusRequest;
 use nuvale_operator_rules::{
     HistoryChallenge, ReportedStatus, ReportedStatuses, check_promotions, check_readiness,
     find_reference_size,
 };
-use nuvale_types::{Committee, Configuration};
+use nuvale_types::{Committee, Configuration, KeyedStreams};
 
-use crate::{Client, Error, NodeReport, NodeState};
+use crate::client::Node;
+use crate::{Client, Error, NodeError, NodeReport, NodeState};
 
 /// A standby node has caught up if it holds what the voting nodes held this long ago.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Client {
+    /// I2: the highest range at or below `highest` in which no member has a stream. Nodes before release 0.9.0 count
+    /// as reporting `highest`.
+    pub async fn find_free_keyed_streams(
+        &self,
+        highest: KeyedStreams,
+    ) -> Result<KeyedStreams, Error> {
+        let max_stream_id = highest.first_stream_id;
+        let request =
+            GetStatusRequest { max_keyed_stream_id: Some(max_stream_id.0), ..Default::default() };
+        let fetch_stream_id = |node: Node| async move {
+            let status = node.get_status(request).await?;
+            let stream_id = status.free_keyed_stream_id.unwrap_or(max_stream_id);
+            let error = || NodeError::Unavailable("it is recovering".into());
+            status.has_rejoined().then_some(stream_id.min(max_stream_id)).ok_or_else(error)
+        };
+        let mut stream_ids = self.collect_quorum_answers(fetch_stream_id, |_| false).await?;
+        // The median of a quorum lies between two honest answers.
+        stream_ids.sort_unstable();
+        Ok(KeyedStreams { first_stream_id: stream_ids[(stream_ids.len() - 1) / 2], ..highest })
+    }
+
     /// Fails unless an epoch with the configuration `next` could follow `current` and commit at once, and
     /// enough remaining nodes hold the whole ledger.
     pub(crate) async fn check_configuration(
@@ -24,6 +47,14 @@ impl Client {
     ) -> Result<(), Error> {
         check_promotions(current, next).map_err(build_refusal)?;
         wait_until_ready(self, current, next).await?;
+        if current.is_activating_keyed_streams(next)
+            && self.find_free_keyed_streams(next.keyed_streams).await? != next.keyed_streams
+        {
+            return Err(build_refusal(format!(
+                "a member has a stream among the 1,024 from first_stream_id {}; propose the change again",
+                next.keyed_streams.first_stream_id
+            )));
+        }
         let Some(mut challenge) = HistoryChallenge::for_removal(current.configuration(), next)
         else {
             return Ok(());

@@ -11,7 +11,7 @@ use nuvale_types::{
     MemberId, ProofOrigin, StreamHead, StreamKey, VerifiedCertificate, VerifyError,
 };
 
-use crate::{CloseState, ExecutedBlock, Execution, KeyWindow, StreamMap};
+use crate::{AppendedKeys, CloseState, ExecutedBlock, Execution, KeyWindow, StreamMap};
 
 /// Blocks that one certificate newly commits, lowest first. `blocks` is empty only for the first
 /// certificate of an epoch, if that commits the genesis block.
@@ -224,14 +224,23 @@ impl CommittedState {
         Self { key_window, ..self }
     }
 
+    /// For a state from which no node votes. A window that must be empty stays.
+    #[must_use]
+    pub fn without_key_window(self) -> Self {
+        let committee = self.committee();
+        let has_no_keys = !committee.format_version().has_key_conflicts()
+            || self.tip == committee.genesis_block();
+        self.with_key_window(has_no_keys.then(KeyWindow::default))
+    }
+
     pub(crate) fn get_generation_length(&self) -> u32 {
         self.committee().configuration().keyed_streams.generation_length
     }
 
-    fn apply_keys(&mut self, execution: &Execution) {
+    pub(crate) fn apply_keys(&mut self, keys: &AppendedKeys) {
         let generation_length = self.get_generation_length();
         if let Some(window) = &mut self.key_window {
-            window.apply_keys(&execution.keys, generation_length);
+            window.apply_keys(keys, generation_length);
         }
     }
 
@@ -249,7 +258,7 @@ impl CommittedState {
             );
             digest = block.full_block.id.digest;
             self.streams.apply_block(block);
-            self.apply_keys(&block.execution);
+            self.apply_keys(&block.execution.keys);
         }
         self.tip = commit.certificate.committed_block();
         assert_eq!(self.tip.digest, digest, "a commit must end at its certificate's block");
@@ -272,7 +281,7 @@ impl CommittedState {
     pub fn apply_uncertified(mut self, blocks: &[Arc<ExecutedBlock>]) -> Self {
         for block in blocks {
             self.streams.apply_block(block);
-            self.apply_keys(&block.execution);
+            self.apply_keys(&block.execution.keys);
         }
         if let Some(last) = blocks.last() {
             self.tip = last.full_block.block.header.compute_ref();
@@ -289,7 +298,7 @@ impl CommittedState {
         tip: BlockRef,
         certificate: Option<VerifiedCertificate>,
     ) {
-        self.apply_keys(&execution);
+        self.apply_keys(&execution.keys);
         for (stream, head) in execution.changed_heads {
             self.streams.set_head(stream, head);
         }
@@ -396,9 +405,15 @@ impl CommittedState {
             return Err(VerifyError::InvalidProof("the frontier does not match the certificate"));
         }
         heads.exclude_keyed_streams(committee);
-        let has_no_keys =
-            !committee.format_version().has_key_conflicts() || tip == committee.genesis_block();
-        let key_window = has_no_keys.then(KeyWindow::default);
-        Ok(Self { epochs, certificate, tip, frontier, streams: heads, close_state, key_window })
+        Ok(Self {
+            epochs,
+            certificate,
+            tip,
+            frontier,
+            streams: heads,
+            close_state,
+            key_window: None,
+        }
+        .without_key_window())
     }
 }

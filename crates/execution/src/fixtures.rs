@@ -1,6 +1,7 @@
 //! Builds valid chains without running consensus, for the tests of every crate.
 
 mod branch;
+mod keyed_chain;
 mod tampering;
 
 use std::sync::Arc;

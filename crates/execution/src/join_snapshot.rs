@@ -9,7 +9,7 @@ use nuvale_types::{
 };
 
 use crate::{
-    CloseState, CommittedState, RECENT_BLOCK_COUNT, Recovered, StreamTable,
+    CloseState, CommittedState, KeyWindow, RECENT_BLOCK_COUNT, Recovered, StreamTable,
     check_justification_kind, verify_block_signatures,
 };
 
@@ -22,42 +22,47 @@ pub struct SnapshotId {
     pub epoch: Epoch,
     pub height: Height,
     pub size: u64,
-    /// Covers the block, and the stream heads and the close state, which no certificate covers.
+    /// Covers the block, and the stream heads, the key window and the close state, which no certificate covers.
     pub digest: Digest,
 }
 
 impl SnapshotId {
     pub fn compute(
-        epoch: Epoch,
+        committee: &Committee,
         tip: BlockRef,
         streams: &StreamTable,
+        key_window: Option<&KeyWindow>,
         close_state: CloseState,
     ) -> Self {
         let mut bytes = Domain::Snapshot.encode(&(tip, streams));
+        if committee.format_version().has_key_conflicts() {
+            encode_into(&mut bytes, &key_window.map(KeyWindow::compute_digest));
+        }
         bytes.extend(close_state.encode_suffix());
         let digest = Digest::hash_parts(&[&bytes]);
-        Self { epoch, height: tip.height, size: tip.checkpoint.size, digest }
+        Self { epoch: committee.epoch(), height: tip.height, size: tip.checkpoint.size, digest }
     }
 }
 
 impl CommittedState {
     pub fn compute_snapshot_id(&self) -> SnapshotId {
-        SnapshotId::compute(self.committee().epoch(), self.tip, &self.streams, self.close_state)
-    }
-
-    /// J4: the ID that a part of the history must reach. It omits the close state, which a snapshot after a
-    /// loss lacks (J6), and from which no node votes.
-    pub fn compute_history_id(&self) -> SnapshotId {
         SnapshotId::compute(
-            self.committee().epoch(),
+            self.committee(),
             self.tip,
             &self.streams,
-            CloseState::default(),
+            self.key_window(),
+            self.close_state,
         )
+    }
+
+    /// J4: the ID that a part of the history must reach. It omits the key window and the close state, which a snapshot after a
+    /// loss lacks (J6), and from which no node votes.
+    pub fn compute_history_id(&self) -> SnapshotId {
+        SnapshotId::compute(self.committee(), self.tip, &self.streams, None, CloseState::default())
     }
 }
 
-/// Its size depends on the number of streams and epochs, and not on the number of entries.
+/// Its size depends on the number of streams and epochs and on the key window, and not on the number of entries.
 #[derive(Clone, Debug)]
 pub struct JoinSnapshot {
     /// Without a certificate, because nodes hold none for most blocks.
@@ -77,7 +82,13 @@ impl JoinSnapshot {
 
     /// J6: a snapshot whose last blocks are lost. Only a part of the history can continue it.
     pub fn from_state(state: CommittedState) -> Self {
-        Self { state: state.apply_uncertified(&[]), blocks: Vec::new() }
+        Self { state: state.apply_uncertified(&[]), blocks: Vec::new() }.without_key_window()
+    }
+
+    /// J6: no node votes from the `resume` of a loss, so a report and a signed loss omit its keys.
+    #[must_use]
+    pub fn without_key_window(self) -> Self {
+        Self { state: self.state.without_key_window(), ..self }
     }
 
     /// Whether it has the blocks that a voter needs (S2).

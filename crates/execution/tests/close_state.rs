@@ -173,10 +173,17 @@ fn a_replay_from_a_derived_snapshot_reaches_every_later_snapshot() {
 
 #[test]
 fn the_snapshot_id_covers_the_close_state_only_after_a_close() {
-    let (tip, streams) = (build_committee(7, 1).genesis_block(), StreamTable::default());
+    let committee = build_committee_with_version(7, 1, FormatVersion::V2);
+    let (tip, streams) = (committee.genesis_block(), StreamTable::default());
     let compute_digest = |until_ms| {
-        SnapshotId::compute(Epoch(0), tip, &streams, CloseState { until_ms, ..Default::default() })
-            .digest
+        SnapshotId::compute(
+            &committee,
+            tip,
+            &streams,
+            None,
+            CloseState { until_ms, ..Default::default() },
+        )
+        .digest
     };
     assert_eq!(compute_digest(0), Domain::Snapshot.hash(&(tip, 0u32)));
     assert!(compute_digest(0) != compute_digest(1) && compute_digest(1) != compute_digest(2));

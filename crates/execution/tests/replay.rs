@@ -252,3 +252,27 @@ fn a_part_refuses_a_block_that_appends_a_submission_with_another_previous_hash()
         Some(VerifyError::InvalidBlock("execution does not give the header's checkpoint"))
     );
 }
+
+#[test]
+fn a_forecast_follows_skip_lists_and_collects_keys() {
+    let mut chain = ChainBuilder::new(build_keyed_committee(7, 3, 10));
+    let initial_state = chain.state.clone();
+    let records =
+        Vec::from_iter((0..40).map(|index| log_block(&chain.commit_keyed_block(1 + index % 5))));
+    assert!(records.chunks(9).filter_map(Forecast::from_records).count() > 1);
+    for part_length in 1..=records.len() {
+        let [mut serial, mut skipping, mut merged] =
+            [(); 3].map(|()| Replay::new(initial_state.clone()));
+        for records in records.chunks(part_length) {
+            let (mut part, result) = skipping.split_part(records, Forecast::from_records(records));
+            result.unwrap();
+            for record in records {
+                serial.push_record(record.clone()).unwrap();
+                part.push_record(record.clone()).unwrap();
+            }
+            merged.merge_part(part);
+            let ids = [&skipping, &merged].map(|replay| replay.state().compute_snapshot_id());
+            assert_eq!(ids, [serial.state().compute_snapshot_id(); 2], "parts of {part_length}");
+        }
+    }
+}

@@ -199,8 +199,14 @@ fn select_configuration(
     options: &PlanOptions<'_>,
 ) -> Result<Configuration, Refusal> {
     let (current, kinds) = (chain.epochs().current().configuration(), survivors.list_kinds());
-    let next =
+    let mut next =
         (options.edit_configuration)(chain.epochs().current()).map_err(Refusal::InvalidEdit)?;
+    if chain.epochs().current().is_activating_keyed_streams(&next) {
+        let heads = chain.compute_heads();
+        let used_ids = heads.iter_heads().map(|(stream, _)| stream.stream_id);
+        next.keyed_streams =
+            next.keyed_streams.find_free_range(used_ids).ok_or(Refusal::NoFreeKeyedStreams)?;
+    }
     // A node that the completed change removed may return with its keys.
     for earlier in [reported, current] {
         check_retired_keys(earlier, &next, &kinds)?;

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nuvale_execution::{
-    Commit, CommittedState, ExecutedBlock, FullBlock, Recovered, SnapshotId, StreamTable,
+    Commit, CommittedState, ExecutedBlock, FullBlock, KeyWindow, Recovered, SnapshotId, StreamTable,
 };
 use nuvale_types::{
     Batch, BlockRef, Certificate, Committee, Configuration, ConfigurationChange,
@@ -211,11 +211,18 @@ impl RebuiltChain {
 
     /// J2: names the state with which the epoch of `next`, the result of a plan, starts.
     pub fn compute_snapshot_id(&self, next: &Committee) -> SnapshotId {
-        let mut streams = self.state.streams().clone();
-        self.uncertified.iter().rev().for_each(|block| streams.apply_block(block));
+        let streams = self.compute_heads();
         let close_state = self.uncertified.first().map(|tip| tip.execution.close_state);
         let close_state = close_state.unwrap_or(self.state.close_state());
-        SnapshotId::compute(next.epoch(), next.genesis_block(), &streams, close_state)
+        let key_window = KeyWindow::default();
+        SnapshotId::compute(next, next.genesis_block(), &streams, Some(&key_window), close_state)
+    }
+
+    /// The stream heads after the whole chain.
+    pub(crate) fn compute_heads(&self) -> StreamTable {
+        let mut streams = self.state.streams().clone();
+        self.uncertified.iter().rev().for_each(|block| streams.apply_block(block));
+        streams
     }
 
     fn get_tip(&self) -> BlockRef {

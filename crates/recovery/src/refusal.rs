@@ -13,6 +13,10 @@ pub enum Refusal {
         "the report {name:?} is not signed by the host key of node {node_id} of epoch {epoch}; leave it out"
     )]
     WrongSigner { name: String, node_id: NodeId, epoch: Epoch },
+    #[error(
+        "format version 3 needs 1,024 consecutive stream IDs that no member uses; omit --format-version"
+    )]
+    NoFreeKeyedStreams,
     #[error("node {node_id} has two reports, {:?} and {:?}", names[0], names[1])]
     DuplicateReport { node_id: NodeId, names: [String; 2] },
     #[error("cannot use the epoch proofs of the report {name:?}")]

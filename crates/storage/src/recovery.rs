@@ -14,7 +14,7 @@ use crate::log::{Catalog, RecordedEnd, SegmentDirectory, read_end_file, write_en
 use crate::log_gap::LogGap;
 use crate::replay_progress::ReplayShare;
 use crate::replayer::Replayer;
-use crate::snapshot::{Snapshot, SnapshotBounds, SnapshotWriter, StreamBase};
+use crate::snapshot::{Snapshot, SnapshotBounds, SnapshotParts, SnapshotWriter};
 use crate::space::ignore_full_disk;
 use crate::{
     Damage, DiskSpace, LogItem, LogOffset, LogScanner, RawRecord, StorageError, StorageOptions,
@@ -92,7 +92,7 @@ pub(crate) fn recover(
             (snapshot, has_lost_records) = (None, true);
         }
         let snapshot = snapshot.map_or_else(
-            || clear_index(&index_files, initial_state).map(|it| (it, StreamBase::default())),
+            || clear_index(&index_files, initial_state).map(|it| (it, SnapshotParts::default())),
             Ok,
         )?;
         let total_bytes = segments.estimate_bytes_from(snapshot.0.replay_offset)?;
@@ -225,14 +225,14 @@ fn load_snapshot(
     files: &IndexFiles,
     segments: &SegmentDirectory,
     initial_state: &CommittedState,
-) -> Result<Option<(Snapshot, StreamBase)>, StorageError> {
+) -> Result<Option<(Snapshot, SnapshotParts)>, StorageError> {
     let epochs = initial_state.epochs();
-    if let Some((mut snapshot, base)) = Snapshot::read(files, segments.log_id, epochs)? {
+    if let Some((mut snapshot, parts)) = Snapshot::read(files, segments.log_id, epochs)? {
         if snapshot.index.add_entry_ends(snapshot.state.frontier().size()) {
             files.clear_entry_ends(&snapshot.index)?;
         }
         if files.truncate_to(&snapshot.index)? {
-            return Ok(Some((snapshot, base)));
+            return Ok(Some((snapshot, parts)));
         }
         // The snapshot may be the only sign that the log has lost its end.
         let recorded = read_end_file(&segments.tiers)?;
@@ -248,7 +248,7 @@ fn load_snapshot(
         && files.truncate_to(&snapshot.index)?
     {
         tracing::info!(offset = %snapshot.replay_offset, "replaying from an archived snapshot");
-        return Ok(Some((snapshot, StreamBase::default())));
+        return Ok(Some((snapshot, SnapshotParts::default())));
     }
     Ok(None)
 }
@@ -263,7 +263,7 @@ fn clear_index(files: &IndexFiles, state: &CommittedState) -> Result<Snapshot, S
 /// Returns `None` after removing what made the replay fail: a segment, the end of the log, or the
 /// snapshot. It may set `end.gap` instead.
 fn replay_log(
-    (snapshot, base): (Snapshot, StreamBase),
+    (snapshot, parts): (Snapshot, SnapshotParts),
     initial_tip: BlockRef,
     segments: &SegmentDirectory,
     files: &IndexFiles,
@@ -272,7 +272,7 @@ fn replay_log(
     end: &mut ReplayEnd,
 ) -> Result<Option<CompleteReplay>, StorageError> {
     let (expected_end, mut snapshot_bounds) = (snapshot.log_end, snapshot.get_bounds());
-    let mut snapshot_writer = SnapshotWriter::new(segments.log_id, base);
+    let mut snapshot_writer = SnapshotWriter::new(segments.log_id, parts);
     let mut scanner = LogScanner::new(segments.clone(), snapshot.replay_offset);
     if let Some(gap) = &end.gap {
         scanner = scanner.stop_at(gap.replay_end);

@@ -1,15 +1,16 @@
 //! The snapshot, from which a restart replays only the end of the log.
 
+mod key_files;
 mod stream_base;
 
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_execution::{Commit, CommittedState, LoggedVotes, StreamTable};
+use nuvale_execution::{Commit, CommittedState, KeyWindow, LoggedVotes, StreamTable};
 use nuvale_types::{Epoch, EpochChain, Height, ProofOrigin, StreamKey};
 
-use self::stream_base::BaseId;
-pub(crate) use self::stream_base::StreamBase;
+use self::key_files::{KeyFiles, StoredWindow};
+use self::stream_base::{BaseId, StreamBase};
 use crate::envelope::FileKind;
 use crate::file_id::FileId;
 use crate::index::{IndexFiles, IndexState, IndexedStream, StreamChain, TableId};
@@ -19,6 +20,8 @@ use crate::{Extent, LogOffset, RawRecord, RecordKind, StorageError, StoredBlock,
 const SNAPSHOT_FILE_KIND: FileKind = FileKind::new(b"NUVALSN2", 1);
 /// The same, followed by the ID of a [`StreamBase`], which has the streams that it omits. Only local.
 const PARTIAL_SNAPSHOT_FILE_KIND: FileKind = FileKind::new(b"NUVALSN3", 1);
+/// The first kind, followed by an optional ID of a base and by a [`StoredWindow`], whose window it omits. Only local.
+const KEYED_SNAPSHOT_FILE_KIND: FileKind = FileKind::new(b"NUVALSN4", 1);
 /// Of versions up to 0.2.0. They archived a snapshot before the segments that it describes, so after
 /// a restore it may describe a lost log. Only a local one is used.
 const EARLIER_SNAPSHOT_FILE_KIND: FileKind = FileKind::new(b"NUVALSNP", 1);
@@ -57,6 +60,13 @@ pub(crate) struct Snapshot<State = CommittedState, Index = IndexState> {
 
 type EncodedSnapshot = Snapshot<Vec<u8>, IndexState<Vec<(StreamKey, StreamChain)>>>;
 
+/// The other files that the local snapshot refers to. The default has none.
+#[derive(Default)]
+pub(crate) struct SnapshotParts {
+    base: StreamBase,
+    key_files: KeyFiles,
+}
+
 impl Snapshot {
     /// `index` and `catalog` must have the commits of `state`.
     pub fn new(index: IndexState, catalog: &Catalog, state: CommittedState) -> Self {
@@ -87,12 +97,12 @@ impl Snapshot {
         }
     }
 
-    /// Returns `None` if the snapshot or its base is missing, damaged or of another log.
+    /// Returns `None` if the snapshot or one of its parts is missing, damaged or of another log.
     pub fn read(
         files: &IndexFiles,
         log_id: LogId,
         known_epochs: &EpochChain,
-    ) -> Result<Option<(Self, StreamBase)>, StorageError> {
+    ) -> Result<Option<(Self, SnapshotParts)>, StorageError> {
         let path = get_path(files);
         let bytes = read_optional_file(&path)?;
         let decoded = match Snapshot::decode(SNAPSHOT_FILE_KIND, &bytes, &path, log_id)? {
@@ -101,11 +111,18 @@ impl Snapshot {
         };
         let partial =
             PARTIAL_SNAPSHOT_FILE_KIND.decode::<(LogId, EncodedSnapshot, BaseId)>(&bytes, &path)?;
-        let decoded = match partial.filter(|(actual_id, ..)| *actual_id == log_id) {
-            Some((_, snapshot, base_id)) => Some(snapshot).zip(StreamBase::read(files, base_id)?),
-            None => decoded.zip(Some(StreamBase::default())),
+        let keyed =
+            KEYED_SNAPSHOT_FILE_KIND
+                .decode::<(LogId, EncodedSnapshot, Option<BaseId>, StoredWindow)>(&bytes, &path)?;
+        let decoded = (decoded.map(|snapshot| (log_id, snapshot, None, None)))
+            .or(partial.map(|(id, snapshot, base_id)| (id, snapshot, Some(base_id), None)))
+            .or(keyed.map(|(id, snapshot, base_id, window)| (id, snapshot, base_id, Some(window))));
+        let Some((_, snapshot, base_id, stored_window)) = decoded.filter(|it| it.0 == log_id)
+        else {
+            return Ok(None);
         };
-        let Some((snapshot, base)) = decoded else { return Ok(None) };
+        let base = base_id.map(|id| StreamBase::read(files, id)).transpose()?;
+        let Some(base) = base.unwrap_or(Some(StreamBase::default())) else { return Ok(None) };
         let path = files.directory.join(EPOCHS_FILE_NAME);
         let (bytes, mut epochs) =
             (read_optional_file(&path)?, known_epochs.truncate_after(Epoch(0)));
@@ -116,7 +133,15 @@ impl Snapshot {
             epochs.decode_proofs(&mut content, ProofOrigin::Stored(known_epochs)).ok();
         }
         let epochs = epochs.truncate_after(snapshot.index.get_epoch());
-        Ok(snapshot.decode_state(epochs, known_epochs, &base).zip(Some(base)))
+        let Some(mut snapshot) = snapshot.decode_state(epochs, known_epochs, &base) else {
+            return Ok(None);
+        };
+        if let Some(stored_window) = &stored_window {
+            let Some(window) = stored_window.read_window(files)? else { return Ok(None) };
+            snapshot.state = snapshot.state.with_key_window(Some(window));
+        }
+        let key_files = KeyFiles::from_stored_window(stored_window.as_ref());
+        Ok(Some((snapshot, SnapshotParts { base, key_files })))
     }
 
     /// The newest usable snapshot in the archive that `is_early_enough`, a monotonic predicate.
@@ -202,7 +227,7 @@ impl Snapshot {
             })
     }
 
-    /// With the epoch proofs, for the archive.
+    /// With the epoch proofs and the key window, for the archive.
     pub fn encode(&self, log_id: LogId) -> Vec<u8> {
         let encoded = self.encode_changes(&StreamBase::default(), CommittedState::encode);
         SNAPSHOT_FILE_KIND.encode(&(log_id, encoded))
@@ -212,7 +237,7 @@ impl Snapshot {
     fn encode_changes(
         &self,
         base: &StreamBase,
-        encode_state: fn(&CommittedState) -> Vec<u8>,
+        encode_state: impl FnOnce(&CommittedState) -> Vec<u8>,
     ) -> EncodedSnapshot {
         let changes = Vec::from_iter(self.index.streams.iter_changes(&base.streams));
         let heads = changes.iter().map(|(key, stream)| (*key, stream.head)).collect();
@@ -280,17 +305,17 @@ impl EncodedSnapshot {
 }
 
 /// Writes the local snapshot. The epoch proofs and the idle streams grow with the ledger's age and rarely change,
-/// so they have files of their own.
+/// and the key window is large, so they have files of their own.
 pub(crate) struct SnapshotWriter {
     log_id: LogId,
     /// Of the stored snapshot.
-    base: StreamBase,
+    parts: SnapshotParts,
     written_proof_count: usize,
 }
 
 impl SnapshotWriter {
-    pub fn new(log_id: LogId, base: StreamBase) -> Self {
-        Self { log_id, base, written_proof_count: 0 }
+    pub fn new(log_id: LogId, parts: SnapshotParts) -> Self {
+        Self { log_id, parts, written_proof_count: 0 }
     }
 
     /// The log and the table files must be durable as far as `snapshot` refers to them.
@@ -308,15 +333,26 @@ impl SnapshotWriter {
             )?;
             self.written_proof_count = proofs.len();
         }
-        let base = self.base.prepare_next(files, &snapshot.index.streams)?;
-        let encoded = snapshot.encode_changes(&base, CommittedState::encode_without_proofs);
-        let bytes = match base.id {
-            Some(id) => PARTIAL_SNAPSHOT_FILE_KIND.encode(&(self.log_id, encoded, id)),
-            None => SNAPSHOT_FILE_KIND.encode(&(self.log_id, encoded)),
+        let base = self.parts.base.prepare_next(files, &snapshot.index.streams)?;
+        let epoch = snapshot.state.committee().epoch();
+        let has_keys = |it: &&KeyWindow| it.generations().iter().any(|it| it.count_keys() > 0);
+        let window = snapshot.state.key_window().filter(has_keys);
+        let write_window = |window| self.parts.key_files.write_window(files, epoch, window);
+        let stored_window = window.map(write_window).transpose()?;
+        let encoded = snapshot.encode_changes(&base, |state| match window {
+            Some(_) => state.clone().with_key_window(None).encode_without_proofs(),
+            None => state.encode_without_proofs(),
+        });
+        let bytes = match (base.id, &stored_window) {
+            (id, Some(window)) => {
+                KEYED_SNAPSHOT_FILE_KIND.encode(&(self.log_id, encoded, id, window))
+            }
+            (Some(id), None) => PARTIAL_SNAPSHOT_FILE_KIND.encode(&(self.log_id, encoded, id)),
+            (None, None) => SNAPSHOT_FILE_KIND.encode(&(self.log_id, encoded)),
         };
         file::write_atomically(&get_path(files), &bytes)?;
-        self.base = base;
-        Ok(())
+        self.parts.base = base;
+        self.parts.key_files.record_snapshot(files, stored_window.as_ref())
     }
 }
 

@@ -1,11 +1,13 @@
 //! I1, I2: what a keyed submission states, and when it is valid. See `journal/conflicts-by-key.md`.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::envelope::{KeyDigest, parse_key_of_any_ledger};
-use crate::{Committee, Digest, MemberId, StreamId, Submission, VerifyError};
+use crate::{Committee, Configuration, Digest, MemberId, StreamId, Submission, VerifyError};
 
 /// I1: the prefix of the ledger in which the writer has found all of a submission's keys absent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -52,6 +54,16 @@ impl KeyedStreams {
         assert!(index < Self::COUNT, "index is {index}, expected less than {}", Self::COUNT);
         StreamId(self.first_stream_id.0 + (Self::COUNT - 1 - index))
     }
+
+    /// The highest range at or below this one that has none of `used_ids`.
+    pub fn find_free_range(mut self, used_ids: impl Iterator<Item = StreamId>) -> Option<Self> {
+        for used_id in BTreeSet::from_iter(used_ids).into_iter().rev() {
+            if self.contains(used_id) {
+                self.first_stream_id = StreamId(used_id.0.checked_sub(Self::COUNT)?);
+            }
+        }
+        Some(self)
+    }
 }
 
 impl Default for KeyedStreams {
@@ -64,6 +76,11 @@ impl Committee {
     /// Returns `None` before format version 3.
     pub fn find_keyed_streams(&self) -> Option<KeyedStreams> {
         self.format_version().has_key_conflicts().then(|| self.configuration().keyed_streams)
+    }
+
+    /// Whether `next` is the first configuration with keyed streams, which no member may then have in use.
+    pub fn is_activating_keyed_streams(&self, next: &Configuration) -> bool {
+        self.find_keyed_streams().is_none() && next.format_version.has_key_conflicts()
     }
 
     /// Whether a submission on `stream_id` has a read version.

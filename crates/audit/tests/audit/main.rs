@@ -5,6 +5,7 @@ mod attachments;
 mod cutoffs;
 mod forks;
 mod harness;
+mod keyed_blocks;
 mod losses;
 mod resume;
 mod tampering;

@@ -125,7 +125,9 @@ impl Client {
         };
         // For a client that reaches no quorum of an idle ledger.
         let request_commit = |node: Node| async move {
-            node.clone().get_status(GetStatusRequest { awaits_commit: true }).await?;
+            node.clone()
+                .get_status(GetStatusRequest { awaits_commit: true, ..Default::default() })
+                .await?;
             let error = || NodeError::Unavailable("it has no recent certificate".into());
             let is_recent = match is_initialized {
                 true => fetch_recent_certificate(node).await?,

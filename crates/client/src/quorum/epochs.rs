@@ -15,7 +15,8 @@ const SILENT_NODE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Node {
     async fn fetch_epochs_after_commit(self) -> Result<(), NodeError> {
-        match self.clone().get_status(GetStatusRequest { awaits_commit: true }).await?.cause {
+        let request = GetStatusRequest { awaits_commit: true, ..Default::default() };
+        match self.clone().get_status(request).await?.cause {
             Some(cause) => Err(NodeError::Unavailable(cause)),
             None => self.fetch_epochs().await,
         }

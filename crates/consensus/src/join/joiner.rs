@@ -7,7 +7,8 @@ use std::time::Duration;
 use nuvale_enclave::Counter;
 use nuvale_execution::{JoinSnapshot, Recovered, SnapshotId};
 use nuvale_types::{
-    Committee, Epoch, EpochChain, EpochProof, NodeId, StreamHead, StreamKey, VerifyError,
+    Committee, Epoch, EpochChain, EpochProof, KeyedStreams, NodeId, StreamHead, StreamKey,
+    VerifyError,
 };
 
 use super::attestation_poll::AttestationPoll;
@@ -17,7 +18,7 @@ use crate::{Timestamp, Transfer, TransferGoal};
 
 /// After this long without a snapshot, the node also catches up block by block.
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(10);
-/// The least limit on a snapshot, which covers all that is not a stream head.
+/// The least limit on a snapshot, which covers all that is not a stream head. A key window has at most 68 MB.
 const MAX_SNAPSHOT_BYTES: usize = 512 << 20;
 const STREAM_HEAD_BYTES: usize = size_of::<(StreamKey, StreamHead)>();
 
@@ -29,7 +30,9 @@ fn compute_max_snapshot_bytes(epochs: &EpochChain) -> usize {
     for configuration in committees.map(|committee| committee.configuration()) {
         for member in &configuration.members {
             let count = stream_counts.entry(member.id).or_default();
-            *count = configuration.limits.max_streams_per_member.max(*count);
+            let has_keyed_streams = configuration.format_version.has_key_conflicts();
+            let keyed_count = if has_keyed_streams { KeyedStreams::COUNT } else { 0 };
+            *count = (configuration.limits.max_streams_per_member + keyed_count).max(*count);
         }
     }
     let head_bytes = stream_counts.values().map(|count| *count as usize * STREAM_HEAD_BYTES);

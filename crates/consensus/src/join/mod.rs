@@ -78,4 +78,6 @@ pub enum SnapshotReply {
 }
 
 #[cfg(test)]
+mod key_window_tests;
+#[cfg(test)]
 mod tests;

@@ -79,7 +79,9 @@ impl SnapshotProvider {
             self.refresh_at = now + REFRESH_INTERVAL;
             let snapshots = recorder.take_snapshots();
             drop(recorder);
-            snapshots.into_iter().for_each(|snapshot| self.insert_snapshot(snapshot));
+            // I4: no node could vote from a snapshot without a key window.
+            let usable = snapshots.into_iter().filter(|it| it.state().key_window().is_some());
+            usable.for_each(|snapshot| self.insert_snapshot(snapshot));
         }
         SnapshotReply::Attestation { ids: self.attested.keys().copied().collect(), epoch_proofs }
     }

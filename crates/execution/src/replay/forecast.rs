@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashMapExt};
 use nuvale_types::merkle::Frontier;
-use nuvale_types::{Block, BlockRef, Digest, Header, Height, Justification, StreamHead, StreamKey};
+use nuvale_types::{
+    Block, BlockRef, Digest, Header, Height, Justification, Position, StreamHead, StreamKey,
+};
 
 use super::{LogRecord, RECENT_BLOCK_COUNT, Replay};
-use crate::FullBlock;
+use crate::{AppendedKeys, FullBlock};
 
 /// The effect of the first blocks of some records, provided that each stream's first submission in
-/// them continues it. The later records commit those blocks.
+/// them that no skip list has continues it. The later records commit those blocks.
 pub struct Forecast {
     /// Up to the last of the blocks.
     pub(super) record_count: usize,
@@ -24,6 +26,7 @@ pub struct Forecast {
     end_heads: HashMap<StreamKey, StreamHead>,
     /// The level and the hash of the perfect subtrees that cover the new leaves.
     subtrees: Vec<(u32, Digest)>,
+    keys: AppendedKeys,
 }
 
 impl Forecast {
@@ -34,22 +37,36 @@ impl Forecast {
         if batches.clone().any(|batch| !batch.header().control_records.is_empty()) {
             return None;
         }
-        let submissions: Vec<_> = batches.flat_map(|batch| batch.submissions()).collect();
+        let submission_count = batches.map(|batch| batch.submissions().len()).sum();
         let [mut start_heads, mut end_heads] =
-            [(); 2].map(|()| HashMap::with_capacity(submissions.len()));
-        let mut leaf_hashes = Vec::new();
-        for submission in submissions {
-            let (stream, previous) = (submission.stream(), submission.header().previous);
-            let head = end_heads
-                .entry(stream)
-                .or_insert_with(|| *start_heads.entry(stream).or_insert(previous));
-            if *head == StreamHead::EMPTY || submission.read_version().is_some() {
-                return None;
+            [(); 2].map(|()| HashMap::with_capacity(submission_count));
+        let (mut leaf_hashes, mut keys) = (Vec::new(), AppendedKeys::default());
+        for full_block in &blocks {
+            let (block, mut appended) = (&full_block.block, Vec::new());
+            let submissions = full_block.batches.iter().flat_map(|batch| batch.submissions());
+            for (index, submission) in submissions.enumerate() {
+                if block.skipped_submissions.contains(index) {
+                    continue;
+                }
+                let (stream, previous) = (submission.stream(), submission.header().previous);
+                let head = end_heads
+                    .entry(stream)
+                    .or_insert_with(|| *start_heads.entry(stream).or_insert(previous));
+                if *head == StreamHead::EMPTY {
+                    return None;
+                }
+                if *head == previous {
+                    *head = submission.get_next_head();
+                    appended.push((leaf_hashes.len(), submission));
+                    leaf_hashes.extend_from_slice(submission.leaf_hashes());
+                }
             }
-            if *head == previous {
-                *head = submission.get_next_head();
-                leaf_hashes.extend_from_slice(submission.leaf_hashes());
+            let size = block.header.checkpoint.size;
+            for (leaf_index, submission) in appended {
+                let position = size.checked_sub((leaf_hashes.len() - leaf_index) as u64)?;
+                keys.push_submission(Position(position), submission);
             }
+            keys.end_block(size);
         }
         let last_block = blocks.last()?.block.header.compute_ref();
         let start_size = last_block.checkpoint.size.checked_sub(leaf_hashes.len() as u64)?;
@@ -68,6 +85,7 @@ impl Forecast {
             start_size,
             end_heads,
             subtrees,
+            keys,
         })
     }
 }
@@ -106,6 +124,7 @@ impl Replay {
         }
         execution.changed_heads.extend(forecast.end_heads);
         self.state.advance_tip(execution, forecast.last_block, None);
+        self.state.apply_keys(&forecast.keys);
         let lowest_height = Height(forecast.last_block.height.0.saturating_sub(RECENT_BLOCK_COUNT));
         let retained = part.recent_blocks.range((lowest_height, Digest::ZERO)..);
         self.recent_blocks = forecast.recent_blocks;

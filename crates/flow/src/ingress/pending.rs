@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 use foldhash::{HashMap, HashSet};
 use nuvale_execution::{ExecutedBlock, StreamTable};
 use nuvale_types::{
-    Committee, Digest, NodeId, Position, StreamHead, StreamKey, Submission, VerifyError,
+    Committee, Digest, KeyedStreams, NodeId, Position, StreamHead, StreamKey, Submission,
+    VerifyError,
 };
 
 use super::Outcome;
@@ -83,6 +84,17 @@ impl PendingSubmissions {
             VerifyError::WrongReadEpoch => RefusalReason::WrongEpoch.into(),
             error => Refusal::from_error(error),
         })?;
+        // I2: keeps the default keyed streams free for the activation of format version 3.
+        if committee.find_keyed_streams().is_none()
+            && KeyedStreams::DEFAULT.contains(stream.stream_id)
+            && head == StreamHead::EMPTY
+        {
+            return Err(Refusal::from_error(format!(
+                "stream {} is reserved for idempotency keys: use a stream ID below {}",
+                stream.stream_id,
+                KeyedStreams::DEFAULT.first_stream_id
+            )));
+        }
         if self.exceeds_stream_limit(stream, committee) {
             return Err(RefusalReason::TooManyStreams.into());
         }

@@ -6,10 +6,11 @@ use nuvale_api::proto;
 use nuvale_consensus::{Input, NodeState};
 use nuvale_execution::check_batch_vote_rules;
 use nuvale_health::VERSION;
+use nuvale_storage::LedgerReader;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{
-    ClientRole, ConfigurationRecord, ControlRecord, Evidence, FormatVersion, NodeId, VerifiedBatch,
-    VerifyError,
+    ClientRole, ConfigurationRecord, ControlRecord, Evidence, FormatVersion, KeyedStreams, NodeId,
+    StreamId, VerifiedBatch, VerifyError,
 };
 use tonic::Status;
 
@@ -187,6 +188,20 @@ impl Admin {
             .map_err(Status::failed_precondition)?;
         Ok(proto::SetFaultResponse {})
     }
+}
+
+/// I2: the first ID of the highest unused range of keyed streams that starts at or below `max_stream_id`.
+pub async fn find_free_keyed_streams(call: &Call, max_stream_id: u32) -> Result<u32, Status> {
+    call.require(
+        !matches!(call.role, ClientRole::Member(_)),
+        "only an auditor or operator may set max_keyed_stream_id",
+    )?;
+    let highest = KeyedStreams { first_stream_id: StreamId(max_stream_id), ..Default::default() };
+    let read = call.read_ledger(0, move |reader: LedgerReader<'_>| {
+        Ok(reader.ledger().find_free_keyed_streams(highest))
+    });
+    let error = || Status::failed_precondition("no 1,024 consecutive stream IDs are unused");
+    Ok(read.await?.ok_or_else(error)?.first_stream_id.0)
 }
 
 pub fn get_epoch_proofs(

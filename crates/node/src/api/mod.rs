@@ -246,7 +246,13 @@ impl Ledger for Service {
             let call = Call::start(&self.served, &request)?;
             times::wait_for_next_commit(&call, &self.block_requester).await?;
         }
-        Ok(Response::new(self.admin.get_status(&call).await))
+        let mut status = self.admin.get_status(&call).await;
+        if let Some(max_stream_id) = request.get_ref().max_keyed_stream_id {
+            let call = Call::start(&self.served, &request)?;
+            let stream_id = admin::find_free_keyed_streams(&call, max_stream_id).await?;
+            status.free_keyed_stream_id = Some(stream_id);
+        }
+        Ok(Response::new(status))
     }
 
     async fn change_configuration(

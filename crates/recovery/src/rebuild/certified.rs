@@ -1,6 +1,6 @@
 //! Derives the state after the highest block that a report certifies.
 //!
-//! No certificate covers the stream heads, so they count only if an honest report must be among those
+//! No certificate covers the stream heads or the key window, so they count only if an honest report must be among those
 //! that give them. A report gives them if the certified blocks lead from its state to that block,
 //! through any number of epochs. An honest report does if its node has voted for the block.
 
@@ -40,17 +40,18 @@ pub(super) fn derive_state(
     }
     check_epoch_is_open(survivors, highest, reported)?;
 
-    let mut groups: Vec<Group> = Vec::new();
+    let (mut groups, mut window_groups) = (Vec::new(), Vec::new());
     for (&node_id, survivor) in survivors {
         let Some(state) = advance_state(node_id, survivor.state.clone(), highest, reported)? else {
             continue;
         };
-        let is_equal = |other: &CommittedState| {
+        add_to_group(&mut groups, node_id, &state, |other| {
             (other.streams(), other.close_state()) == (state.streams(), state.close_state())
-        };
-        match groups.iter_mut().find(|group| is_equal(&group.state)) {
-            Some(group) => group.node_ids.push(node_id),
-            None => groups.push(Group { state, node_ids: vec![node_id] }),
+        });
+        // J7: a log that was replayed past a loss has no window, and its report is incomplete.
+        if state.key_window().is_some() {
+            let is_equal = |other: &CommittedState| other.key_window() == state.key_window();
+            add_to_group(&mut window_groups, node_id, &state, is_equal);
         }
     }
     let max_faulty_count =
@@ -66,7 +67,24 @@ pub(super) fn derive_state(
         let (epoch, node_ids) = (highest.committee().epoch(), group.list_ids());
         return Err(RebuildError::UnconfirmedStreamHeads { epoch, node_ids, max_faulty_count });
     }
-    Ok(group.state)
+    if window_groups.is_empty() {
+        return Ok(group.state);
+    }
+    // One of those witnesses is true and complete, so a window that no report contradicts is true.
+    let key_window = select_group(window_groups, max_faulty_count)?.state.key_window().cloned();
+    Ok(group.state.with_key_window(key_window))
+}
+
+fn add_to_group(
+    groups: &mut Vec<Group>,
+    node_id: NodeId,
+    state: &CommittedState,
+    is_equal: impl Fn(&CommittedState) -> bool,
+) {
+    match groups.iter_mut().find(|group| is_equal(&group.state)) {
+        Some(group) => group.node_ids.push(node_id),
+        None => groups.push(Group { state: state.clone(), node_ids: vec![node_id] }),
+    }
 }
 
 /// An adopted snapshot has no certificate (J1).

@@ -21,7 +21,7 @@ pub enum RebuildError {
     )]
     FalseStreamHeads { node_id: NodeId, height: Height },
     #[error(
-        "node {node_id} reports other stream heads at height {height} than nodes {others:?}, which \
+        "node {node_id} reports other stream heads or keys at height {height} than nodes {others:?}, which \
          are more than the {max_faulty_count} whose reports may be false"
     )]
     OutnumberedStreamHeads {
@@ -31,7 +31,7 @@ pub enum RebuildError {
         max_faulty_count: usize,
     },
     #[error(
-        "the groups of nodes {groups:?} report different stream heads at height {height}, and the \
+        "the groups of nodes {groups:?} report different stream heads or keys at height {height}, and the \
          reports do not show which are true; leave out none of them: start the survivors so that \
          the others catch up, stop them, and export all reports again"
     )]

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use nuvale_execution::{Ancestry, CommittedState, ExecutedBlock, FullBlock, validate_block};
+use nuvale_execution::{
+    Ancestry, CommittedState, ExecutedBlock, FullBlock, KeyTable, validate_block,
+};
 use nuvale_types::{Digest, Header, Lock, NodeId, VerifiedCertificate, VerifyError};
 
 use super::certified::find_current_certificate;
@@ -33,6 +35,8 @@ impl HeldBlock {
 /// The valid descendants of the state's tip.
 struct BlockTree<'report> {
     state: &'report CommittedState,
+    /// I4: `None` only if no report has the window. No report that reaches the tip is then complete.
+    key_table: Option<KeyTable>,
     reported: &'report ReportedBlocks,
     blocks: BTreeMap<Digest, HeldBlock>,
 }
@@ -47,7 +51,8 @@ pub(super) fn select_chain(
     locks: &[Arc<Lock>],
     certificates: &[VerifiedCertificate],
 ) -> Result<SelectedChain, RebuildError> {
-    let mut tree = BlockTree { state, reported, blocks: BTreeMap::new() };
+    let key_table = KeyTable::from_state(state);
+    let mut tree = BlockTree { state, key_table, reported, blocks: BTreeMap::new() };
     reported.iter_copies().try_for_each(|copies| tree.add_block(copies))?;
     let (tip, fork) = tree.select_tip(survivors, locks, certificates)?;
     let chain = tree.iter_chain(tip).map(|block| block.executed.clone()).collect();
@@ -98,7 +103,7 @@ impl BlockTree<'_> {
         copy.verify_signatures(self.state.committee())?;
         let ancestors = self.iter_chain(copy.block.header.parent);
         let ancestry = Ancestry {
-            key_table: None,
+            key_table: self.key_table.as_ref(),
             state: self.state,
             uncommitted: ancestors.map(|block| &*block.executed).collect(),
             find_committed: &|_, digest| self.reported.find_block(digest),

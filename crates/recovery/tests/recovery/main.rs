@@ -6,6 +6,7 @@ mod dropped_receipts;
 mod exhaustive;
 mod false_reports;
 mod install;
+mod key_window;
 mod known_issues;
 mod locks;
 mod lost_boundaries;
@@ -78,8 +79,13 @@ fn assert_true_snapshot(chain: &RebuiltChain, blocks: &[Arc<ExecutedBlock>], des
             streams.apply_block(block);
         }
     }
-    let expected =
-        SnapshotId::compute(next.epoch(), next.genesis_block(), &streams, Default::default());
+    let expected = SnapshotId::compute(
+        &next,
+        next.genesis_block(),
+        &streams,
+        Some(&Default::default()),
+        Default::default(),
+    );
     assert_eq!(chain.compute_snapshot_id(&next), expected, "{description}");
 }
 

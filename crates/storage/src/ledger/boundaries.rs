@@ -60,7 +60,7 @@ impl Ledger {
     fn build_resume(&self, snapshot: &JoinSnapshot) -> Boundary {
         let state = snapshot.state();
         let boundary = self.build_boundary(state.committee().epoch(), state.tip());
-        Boundary { snapshot: Some(snapshot.encode()), ..boundary }
+        Boundary { snapshot: Some(snapshot.clone().without_key_window().encode()), ..boundary }
     }
 
     /// Uses the newest certificate for which no gap has the hashes.

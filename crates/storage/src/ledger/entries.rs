@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use nuvale_types::limits::MAX_READ_LEAVES;
 use nuvale_types::{
-    ConfigurationRecord, Digest, Entry, EpochProof, MemberId, Position, StreamHead, StreamId,
-    StreamKey,
+    ConfigurationRecord, Digest, Entry, EpochProof, KeyedStreams, MemberId, Position, StreamHead,
+    StreamId, StreamKey,
 };
 
 use super::payloads::Selection;
@@ -78,6 +78,12 @@ impl Ledger {
             .iter_range(first, last)
             .map(|(stream, _)| stream.stream_id)
             .collect()
+    }
+
+    /// The highest range at or below `highest` in which no member has a stream.
+    pub fn find_free_keyed_streams(&self, highest: KeyedStreams) -> Option<KeyedStreams> {
+        let streams = self.index.read().streams.clone();
+        highest.find_free_range(streams.iter().map(|(stream, _)| stream.stream_id))
     }
 }
 

@@ -9,6 +9,7 @@ mod envelope_index;
 mod foreign_objects;
 mod format_versions;
 mod identity;
+mod key_window;
 mod known_issues;
 mod local_damage;
 mod missing_positions;

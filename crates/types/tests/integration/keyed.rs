@@ -173,3 +173,16 @@ fn a_skip_list_has_one_encoding_and_only_an_empty_one_keeps_the_digest() {
     assert_eq!(Header::hash_block_content(&digests, SkipList::EMPTY), expected);
     assert_ne!(Header::hash_block_content(&digests, &list), expected);
 }
+
+#[test]
+fn the_free_range_is_the_highest_without_a_used_id() {
+    let find_first_id = |highest_id: u32, used_ids: &[u32]| {
+        let highest = KeyedStreams { first_stream_id: StreamId(highest_id), ..Default::default() };
+        Some(highest.find_free_range(used_ids.iter().copied().map(StreamId))?.first_stream_id.0)
+    };
+    assert_eq!(find_first_id(10_000, &[9999, 11_024]), Some(10_000));
+    assert_eq!(find_first_id(10_000, &[11_023]), Some(9999));
+    assert_eq!(find_first_id(10_000, &[7951, 8976, 10_000, 8976]), Some(7952));
+    assert_eq!(find_first_id(1000, &[1024]), Some(0));
+    assert_eq!(find_first_id(1000, &[1023]), None);
+}

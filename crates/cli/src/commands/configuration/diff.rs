@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use nuvale_types::{ClientIdentity, Configuration, Limits, PublicKey, Quorums};
+use nuvale_types::{ClientIdentity, Configuration, KeyedStreams, Limits, PublicKey, Quorums};
 
 /// Orders the settings before the nodes, operators, auditors and members.
 type Item = (u8, u32, String);
@@ -39,6 +39,14 @@ fn list_values(configuration: &Configuration) -> BTreeMap<Item, String> {
         ("max_streams_per_member", max_streams_per_member.to_string()),
     ];
     let mut values = BTreeMap::from(settings.map(|(name, value)| ((0, 0, name.to_owned()), value)));
+    if configuration.format_version.has_key_conflicts() {
+        let KeyedStreams { first_stream_id, generation_length } = configuration.keyed_streams;
+        let last_stream_id = configuration.keyed_streams.get_stream_id(0);
+        let value = format!(
+            "{first_stream_id} to {last_stream_id}, with generation_length {generation_length}"
+        );
+        values.insert((0, 0, "keyed_streams".to_owned()), value);
+    }
     for (role, nodes) in
         [("voting", &configuration.nodes), ("standby", &configuration.standby_nodes)]
     {

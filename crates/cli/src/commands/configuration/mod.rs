@@ -160,7 +160,11 @@ async fn propose_change(
 ) -> anyhow::Result<()> {
     let client = connect_client(options).await?;
     let current = &client.cluster().get_committee();
-    let configuration = edits.apply(&client.cluster().get_epochs(), current)?;
+    let mut configuration = edits.apply(&client.cluster().get_epochs(), current)?;
+    if current.is_activating_keyed_streams(&configuration) {
+        configuration.keyed_streams =
+            client.find_free_keyed_streams(configuration.keyed_streams).await?;
+    }
     // C7: a skipped epoch may have had the ID. Nodes check every other reuse at `submit`.
     if configuration.members.iter().any(|member| current.get_member(member.id).is_err()) {
         client.fetch_skipped_epochs().await?;

@@ -10,6 +10,7 @@ pub mod equivocation;
 mod false_reports;
 pub mod identities;
 mod join;
+mod key_window;
 mod last_copy;
 pub mod lost_history;
 pub mod lost_state;

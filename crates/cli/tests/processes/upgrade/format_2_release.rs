@@ -1,5 +1,7 @@
 //! The nodes and clients of the last release with format version 2, which `.ci/upgrade` builds.
 
+mod activation;
+
 use std::path::PathBuf;
 
 use nuvale_testkit::local_cluster::ClusterSpecification;

@@ -1,9 +1,9 @@
 //! I6: what an origin does with keyed submissions.
 
 use RefusalReason::{KeyConflict, Retry, WrongEpoch};
-use nuvale_types::KeyedStreams;
 use nuvale_types::fixtures::{build_keyed_committee, encode_keyed_entry, sign_keyed_submission};
 use nuvale_types::limits::{MAX_BATCH_KEYS, MAX_SUBMISSION_ENTRIES};
+use nuvale_types::{FormatVersion, KeyedStreams};
 
 use super::*;
 
@@ -172,4 +172,26 @@ fn a_member_at_its_stream_limit_starts_a_keyed_stream() {
         world.commit_batches(batches);
     }
     assert_eq!((world.take_refusals(), world.chain.state.tip().checkpoint.size), (vec![], 3));
+}
+
+#[test]
+fn before_the_activation_only_an_existing_stream_may_use_a_keyed_stream_id() {
+    let committee = nuvale_types::fixtures::build_committee_with_version(4, 10, FormatVersion::V2);
+    let mut world = World::from_committee(committee);
+    let existing = world.chain.sign_next_submission(get_keyed_stream(0, 0), &["first"]);
+    world.commit_through_other_node(&existing);
+    let first_id = KeyedStreams::DEFAULT.first_stream_id.0;
+    let cases = [
+        (existing.stream().stream_id.0, vec![]),
+        (first_id - 1, vec![]),
+        (u32::MAX, vec![]),
+        (first_id, vec![RefusalReason::Invalid]),
+        (u32::MAX - 2, vec![RefusalReason::Invalid]),
+    ];
+    for (stream_id, expected) in cases {
+        let stream = StreamKey { member_id: MemberId(0), stream_id: StreamId(stream_id) };
+        world.send_submission(&world.chain.sign_next_submission(stream, &["entry"]));
+        world.collect_answers();
+        assert_eq!(world.take_refusals(), expected, "stream {stream_id}");
+    }
 }
