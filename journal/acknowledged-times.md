@@ -29,4 +29,18 @@ If commits stop in that interval of at most 300 ms, the entry gets the time at w
 | The leader waits for reports without it | It needs a fallback for that stop, and a slow link reaches the fallback. A second faulty leader does not wait |
 | Give the first anchor the time of the header that committed the base | It would close the gap. But after an outage that header is stale, so nodes of 0.8.0 refuse it, and its certificate would give receipts a `recorded_at` that no clock has confirmed |
 
-A format version that caps a block's time by the header of its commit, or that has an echo round at every size, would end it.
+## Format version 3: an echo round at every size
+
+| Option | Outcome |
+|---|---|
+| Cap a block's time by the header of its commit | Not built. A chain does not record which certificate first committed a block, so two nodes could disagree. The next header of a later view is recorded, but its leader could then backdate the block. It also changes T3 in every verifier |
+| **An echo round at every size** | Chosen. It removes a case, and changes no time, threshold or format. Verifiers count the same `quorum` votes as before |
+
+**Why it is safe.** Where `fast_quorum` is `quorum`, the round changes neither the threshold of S4 nor `k` of V4. It adds two conditions: a vote needs a lock, and a report needs the lock of its vote.
+The argument of S8 uses only that two quorums share an intact enclave, which holds at every size. Every report of an honest node has its lock (E9), so a view still gets `quorum` valid reports.
+A lock has `quorum` echoes, one of them from an honest host, which signs none for a header that is ahead (B4). So no report, and hence no base, has such a header.
+
+**Checks.** The model finds no fork with 4 nodes and 3 blocks in the full scope, with 4 blocks in the reduced one, with 7 nodes and `f = 1`, and in 20,000 random executions of 12 blocks. A second broken enclave forks it.
+`in_format_version_3_one_of_four_nodes_postdates_no_entry` runs the attack that still succeeds in version 2, with and without an outage.
+
+**Cost.** Four nodes send 9 echoes per block, which overlap the log's write. A restarted node that the quorum needs costs one leader change. Neither was timed.

@@ -14,3 +14,5 @@ A block with a leaf that was 2 to 10 s ahead was echoed too, and became the next
 **Cost:** If the clocks step back by over 2 s while a block is in flight, the view ends even if that block is empty.
 
 **Test:** The simulator's `acknowledged_times` module. Its checker now also fails any run in which an epoch with an echo round commits a header that is ahead.
+
+**Later:** Format version 3 has an echo round at every size, which ends the remainder there. Its test is `in_format_version_3_one_of_four_nodes_postdates_no_entry`.

@@ -91,6 +91,16 @@ fn an_echo_round_never_forks() {
     }
 }
 
+/// Only format version 3 has an echo round at these sizes.
+#[test]
+fn an_echo_round_never_forks_where_a_quorum_commits_without_it() {
+    check_exhaustively(Scope::new(4, 1, 3).with_echo_round());
+    check_exhaustively(Scope::new(4, 1, 4).with_echo_round().reduce());
+    check_exhaustively(Scope::new(7, 1, 3).with_echo_round().reduce());
+    check_random_executions(Scope::new(4, 1, 12).with_echo_round().reduce(), 20_000);
+    assert_fork(Mutation::ExtraBrokenEnclave, Scope::new(4, 1, 2).with_echo_round().reduce());
+}
+
 #[test]
 fn each_mutation_forks_seven_nodes_with_an_echo_round() {
     use Mutation::*;

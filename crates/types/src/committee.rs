@@ -196,11 +196,12 @@ impl Committee {
         }
     }
 
-    /// S8: whether a vote needs a lock. Where `fast_quorum` is `quorum`, one round suffices without it.
+    /// S8: whether a vote needs a lock. Where `fast_quorum` is `quorum`, only block times need it.
     pub fn has_echo_round(&self) -> bool {
         self.format_version().commits_in_one_round()
             && self.configuration.commit_rule == CommitRule::Hybrid
-            && self.quorums.fast_quorum > self.quorums.quorum
+            && (self.quorums.fast_quorum > self.quorums.quorum
+                || self.format_version().has_echoes_at_every_size())
     }
 
     /// V4: among any `quorum` reports, this many contain each block that has committed in one round.

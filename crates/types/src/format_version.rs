@@ -71,6 +71,12 @@ impl FormatVersion {
         self >= Self::V2
     }
 
+    /// S8: whether there is an echo round also where `quorum` votes commit without one. It keeps a header
+    /// that is dated ahead out of every base (B4).
+    pub fn has_echoes_at_every_size(self) -> bool {
+        self >= Self::V3
+    }
+
     /// I1 to I6: whether keyed submissions have read versions, the voters decide their conflicts, and blocks
     /// have a [`crate::SkipList`].
     pub fn has_key_conflicts(self) -> bool {

@@ -140,6 +140,17 @@ fn with_an_echo_round_no_misdated_block_postdates_an_entry_however_late_its_anch
 }
 
 #[test]
+fn in_format_version_3_one_of_four_nodes_postdates_no_entry() -> Result<(), Violation> {
+    for ahead_ms in [DAY_MS, 9_000, 3_000] {
+        for has_outage in [false, true] {
+            let delay_ms = measure_postdating_ms((4, FormatVersion::V3), 1, ahead_ms, has_outage)?;
+            assert!(delay_ms <= MAX_SKEW_MS, "delay_ms is {delay_ms} for {ahead_ms}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn without_an_echo_round_one_of_seven_nodes_postdates_no_entry() -> Result<(), Violation> {
     for ahead_ms in [DAY_MS, 9_000] {
         let delay_ms = measure_postdating_ms((7, FormatVersion::V1), 1, ahead_ms, true)?;
