@@ -1,4 +1,4 @@
-# Evidence can name a node whose counter alone was restored
+# Evidence could name a node whose counter alone was restored
 
 **Found by:** the developers, who had recorded it as a limit. Its reason was the cost of a write, so it is a bug.
 
@@ -7,7 +7,7 @@
 
 **Cause:** The statement store records the enclave's statements once a second. Before that, only the counter shows a vote.
 
-**Fix:** None. These designs were worked out on paper, and none was built:
+**Fix:** The host stores [a witness of the counter](../counter-witness.md) in parallel with each vote. It also covers a counter whose newest record is overwritten in all three copies. These designs had been worked out on paper:
 
 | Design | Result |
 |---|---|
@@ -17,6 +17,4 @@
 | The host syncs each statement before it sends it | Correct. It adds a third sync in series to every commit |
 | The enclave writes each counter record to a second file in the data directory, in parallel, and starts from the newer one | Correct, since a statement is released after both writes, and a newer counter is always safe. No sync in series, but twice the counter's writes. An enclave of another user needs the file's descriptor from the host, and must authenticate the records |
 
-The last one is the design to build.
-
-**Test:** `known_issue_a_counter_rollback_directly_after_a_crash_names_no_node` is expected to fail.
+**Tests:** `a_counter_rollback_directly_after_a_crash_names_no_node`, which was expected to fail, `a_start_notices_an_old_counter_that_the_statement_store_cannot_show` and `a_start_repeats_a_vote_whose_three_copies_were_overwritten`.

@@ -44,7 +44,7 @@ pub use join::{
 };
 pub use message::{Acknowledgement, Envelope, Message, Vote};
 pub use output::{EnclaveChannel, Output, Recipients};
-pub use rejoin::{PollReply, build_rejoin_nonce};
+pub use rejoin::{CounterWitness, PollReply, build_rejoin_nonce};
 pub use replica::{Replica, ReplicaOptions};
 pub use settings::{HeightWindows, Settings, SettingsOverrides, VoteRouting};
 pub use state_machine::{StateMachine, TestSwitch};

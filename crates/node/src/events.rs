@@ -11,6 +11,8 @@ pub enum Event {
     Input(Input),
     /// The outcome of `EnclaveClient::replace_session`.
     EnclaveOpened(anyhow::Result<Box<OpenedSession>>),
+    /// An enclave's response may have waited for this write.
+    WitnessStored,
     SetBehavior(String, oneshot::Sender<Result<(), String>>),
     /// R5: a failed write stops the node.
     Failure(anyhow::Error),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use nuvale_api::files::{ClusterDirectory, check_exists, replace_file};
+use nuvale_consensus::CounterWitness;
 use nuvale_consensus::{Input, Replica, StateMachine, TestSwitch};
 use nuvale_enclave::{Counter, ProcessError};
 use nuvale_execution::{Attachment, LogRecord};
@@ -19,6 +20,7 @@ use crate::descriptors::SocketLimits;
 use crate::dirty_marker::{get_last_restore_file, has_unrecorded_restore};
 use crate::enclave::{
     EnclaveClient, EnclaveExit, EnclaveSession, EnclaveSource, OpenedSession, SessionOptions,
+    StoredWitness,
 };
 use crate::events::{Event, EventSender};
 use crate::health::{SharedHealth, StartStep};
@@ -129,8 +131,9 @@ impl Resources {
 
         health.publish_start_step(StartStep::ConnectEnclave);
         // The counter is read under the data directory's lock, so no other node moves it afterward.
+        let stored_witness = StoredWitness::read_file(&options.data_directory);
         let OpenedSession { session, identity, counter, attachments } =
-            options.open_session(&epochs, is_restored)?;
+            options.open_session(&epochs, is_restored, stored_witness.witness.as_ref())?;
         let attached_blocks =
             storage.recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
         // R2: the enclave has recorded the loss durably, so later starts need no declaration.
@@ -158,10 +161,9 @@ impl Resources {
         {
             tracing::warn!(%error, "cannot read the chain of the last vote, so the node signs no report until it votes again or restarts");
         }
-        let events = events.clone();
-        let send_event = move |event| events.send_event(Event::EnclaveOpened(event));
-        let mut enclave = EnclaveClient::new(options.enclave.clone(), identity, send_event)?;
-        enclave.attach_session(session);
+        let mut enclave =
+            EnclaveClient::new(options.enclave.clone(), identity, stored_witness, events.clone())?;
+        enclave.attach_session(session, &counter);
         health.publish_start_step(StartStep::LoadState);
         Ok(Self { storage, epochs, enclave, counter })
     }
@@ -196,6 +198,7 @@ pub fn fetch_counter(
     let options = SessionOptions {
         check_identity: &|identity| Ok(check.check_enclave(identity)?),
         declare_lost_state: false,
+        witness: None,
         timeout: Some(COUNTER_FETCH_TIMEOUT),
     };
     let opened = EnclaveSession::open(&EnclaveSource::Socket(socket.into()), &options)?;
@@ -210,7 +213,7 @@ impl NodeOptions {
     /// Returns the counter, unless the enclave has exited.
     fn check_keys(&self) -> anyhow::Result<Option<Counter>> {
         self.build_check(&self.known_epochs).check_host_key(self.host_key.public_key())?;
-        match self.open_session(&self.known_epochs, false) {
+        match self.open_session(&self.known_epochs, false, None) {
             Ok(opened) => opened.session.close().map(|()| Some(opened.counter)),
             // The usual cause is a node that is running already, which the data directory reports.
             Err(error) if error.is::<EnclaveExit>() => Ok(None),
@@ -237,6 +240,7 @@ impl NodeOptions {
         &self,
         epochs: &EpochChain,
         declare_lost_state: bool,
+        witness: Option<&CounterWitness>,
     ) -> anyhow::Result<OpenedSession> {
         let options = SessionOptions {
             check_identity: &|identity| {
@@ -245,6 +249,7 @@ impl NodeOptions {
                 Ok(check.check_key_pair(self.host_key.public_key(), identity.key)?)
             },
             declare_lost_state,
+            witness,
             timeout: Some(ENCLAVE_START_TIMEOUT),
         };
         EnclaveSession::open(&self.enclave, &options).map_err(|error| match error.downcast_ref() {

@@ -8,6 +8,7 @@ mod poll;
 mod record;
 #[cfg(test)]
 mod tests;
+mod witness;
 
 use nuvale_enclave::{Counter, Response};
 use nuvale_types::encoding::encode;
@@ -20,6 +21,7 @@ use self::poll::Poll;
 pub use self::poll::PollReply;
 pub use self::record::build_rejoin_nonce;
 use self::record::{OwnRecord, ViewEndBudget, get_named_view};
+pub use self::witness::CounterWitness;
 use crate::environment::ConnectedPeers;
 use crate::epoch_config::EpochConfig;
 use crate::{NodeState, Timestamp};

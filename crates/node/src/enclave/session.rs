@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, bail, ensure};
-use nuvale_consensus::EnclaveChannel;
+use nuvale_consensus::{CounterWitness, EnclaveChannel};
 use nuvale_enclave::{
     Counter, Identity, PROTOCOL_VERSION, ProcessError, Request, Response, read_frame, write_frame,
 };
@@ -71,6 +71,8 @@ pub struct SessionOptions<'a> {
     pub check_identity: &'a dyn Fn(&Identity) -> anyhow::Result<()>,
     /// R2.
     pub declare_lost_state: bool,
+    /// R2: the counter is brought up to it, or else gets lost state.
+    pub witness: Option<&'a CounterWitness>,
     /// `None` keeps trying.
     pub timeout: Option<Duration>,
 }
@@ -141,10 +143,21 @@ impl EnclaveSession {
         } else {
             Request::GetCounter
         };
-        let counter = match control_stream.call_enclave(&request)? {
-            Response::Counter(counter) => *counter,
+        let fetch_counter = |request| match control_stream.call_enclave(&request)? {
+            Response::Counter(counter) => Ok(*counter),
             response => bail!("it answered {request:?} with {response:?}"),
         };
+        let mut counter = fetch_counter(request)?;
+        let witness = CounterWitness::from_stored(options.witness.cloned(), identity.key);
+        if let Some(request) = witness.find_start_request(&counter) {
+            if request == Request::DeclareLostState {
+                tracing::warn!(
+                    "the enclave's counter is older than its signatures: it has lost state"
+                );
+            }
+            control_stream.call_enclave(&request)?;
+            counter = fetch_counter(Request::GetCounter)?;
+        }
         let attachments = match control_stream.call_enclave(&Request::GetAttachments)? {
             Response::Attachments(attachments) => attachments,
             response => bail!("it answered GetAttachments with {response:?}"),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use nuvale_consensus::{CommittedBlocks, HistoryFetcher, MemoryStore};
+use nuvale_consensus::{CommittedBlocks, CounterWitness, HistoryFetcher, MemoryStore};
 use nuvale_execution::{
     Commit, CommittedState, ExecutedBlock, FullBlock, JoinSnapshot, LogRecord, RECENT_BLOCK_COUNT,
     Recovered, Replay,
@@ -141,6 +141,8 @@ pub(crate) struct Disk {
     snapshots: Vec<Snapshot>,
     pub evidence: Vec<VerifiedEvidence>,
     pub store: MemoryStore,
+    /// Its writes take no time.
+    pub witness: Option<CounterWitness>,
     /// For the checker: the statements that the host has had time to store.
     pub observations: Vec<Observation>,
 }

@@ -1,5 +1,6 @@
 //! The enclave process: the production signer, with the write ordering of `nuvale_enclave::Enclave`.
 
+use nuvale_consensus::CounterWitness;
 use nuvale_enclave::{Counter, Request, Response, Signer};
 use nuvale_types::LedgerId;
 
@@ -19,6 +20,8 @@ pub(crate) struct Enclave {
     unsynced: Vec<(WriteIndex, Counter)>,
     write_count: WriteIndex,
     pub poll: ObservedPoll,
+    /// The one in the host's memory. `None` before the first start.
+    pub witness: Option<CounterWitness>,
 }
 
 impl Enclave {
@@ -31,6 +34,7 @@ impl Enclave {
             unsynced: Vec::new(),
             write_count: 0,
             poll: ObservedPoll::default(),
+            witness: None,
         }
     }
 
@@ -42,9 +46,23 @@ impl Enclave {
         self.stored_counter.as_ref().is_none_or(|counter| counter.has_lost_state)
     }
 
-    pub fn start_process(&mut self, identity: &Identity, ledger_id: LedgerId) -> Counter {
-        let signer =
+    /// `stored_witness` is the one in the host's data directory.
+    pub fn start_process(
+        &mut self,
+        identity: &Identity,
+        ledger_id: LedgerId,
+        stored_witness: &mut Option<CounterWitness>,
+    ) -> Counter {
+        let mut signer =
             Signer::new(identity.enclave_key.clone(), ledger_id, true, self.stored_counter.clone());
+        let mut witness =
+            CounterWitness::from_stored(stored_witness.take(), identity.public.enclave_key);
+        if let Some(request) = witness.find_start_request(signer.counter()) {
+            signer.handle_request(&request);
+            self.stored_counter = Some(signer.counter().clone());
+        }
+        witness.record_start(signer.counter());
+        *stored_witness = Some(self.witness.insert(witness).clone());
         self.signer.insert(signer).counter().clone()
     }
 

@@ -112,7 +112,8 @@ impl Host {
             }
             Event::EnclaveStart => {
                 let ledger_id = environment.genesis.ledger_id();
-                let counter = self.enclave.start_process(&self.identity, ledger_id);
+                let counter =
+                    self.enclave.start_process(&self.identity, ledger_id, &mut self.disk.witness);
                 return Ok(Some(Input::EnclaveRestarted(counter.into())));
             }
             Event::Packet { sender, packet } => self.handle_packet(sender, packet, environment)?,

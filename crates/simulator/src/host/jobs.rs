@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use nuvale_consensus::{
-    EnclaveChannel, Envelope, Input, Recipients, StoreRequest, handle_store_request,
+    CounterWitness, EnclaveChannel, Envelope, Input, Recipients, StoreRequest, handle_store_request,
 };
 use nuvale_enclave::{Request, Response};
 use nuvale_execution::Commit;
@@ -68,6 +68,7 @@ impl Host {
             Job::EnclaveResponse(channel, response, write_index) => {
                 if environment.scenario.defect != Some(Defect::SkipCounterFsync) {
                     self.enclave.sync_counter(write_index.unwrap_or(0));
+                    self.update_witness(|witness| witness.record_response(&response));
                 }
                 if let Response::Refused(refusal) = response {
                     environment.coverage.record_event(format!("enclave refusal: {refusal:?}"));
@@ -126,6 +127,13 @@ impl Host {
         Input::LogDurable { record_count }
     }
 
+    /// Stores the witness if `update` returns true.
+    fn update_witness(&mut self, update: impl FnOnce(&mut CounterWitness) -> bool) {
+        if self.enclave.witness.as_mut().is_some_and(update) {
+            self.disk.witness.clone_from(&self.enclave.witness);
+        }
+    }
+
     fn call_enclave(
         &mut self,
         channel: EnclaveChannel,
@@ -143,6 +151,10 @@ impl Host {
         }
         if self.enclave.has_lost_state() {
             environment.checker.record_detected_loss(&self.identity);
+        }
+        // The witness would compensate for that defect.
+        if environment.scenario.defect != Some(Defect::SkipCounterFsync) {
+            self.update_witness(|witness| witness.record_request(request));
         }
         let (response, write_index) = self.enclave.handle_request(request);
         self.start_job(Job::EnclaveResponse(channel, response, write_index), environment)?;

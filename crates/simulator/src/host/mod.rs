@@ -206,7 +206,11 @@ impl Host {
                 Violation::UnreadableLog { node_id: self.identity.node_id(), error }
             })?;
         commits.iter().try_for_each(|commit| environment.checker.check_commit(commit))?;
-        let counter = self.enclave.start_process(&self.identity, environment.genesis.ledger_id());
+        let counter = self.enclave.start_process(
+            &self.identity,
+            environment.genesis.ledger_id(),
+            &mut self.disk.witness,
+        );
         let is_faulty = self.is_byzantine
             || counter.has_lost_state
             || environment.checker.has_lost_data(&self.identity);

@@ -4,8 +4,11 @@ use std::fs;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::time::Duration;
 
+use nuvale_enclave::read_counter;
+use nuvale_execution::LogRecord;
+use nuvale_storage::{LogItem, LogOffset, LogReader};
 use nuvale_testkit::local_cluster::StatePart;
-use nuvale_types::NodeId;
+use nuvale_types::{Height, NodeId};
 
 use super::disaster::format_export;
 use super::lost_state::check_export;
@@ -221,4 +224,58 @@ async fn a_vote_with_the_old_keys_after_a_restore_shows_that_the_next_keys_are_u
     assert!(!cluster.get_state_path(node_id, StatePart::Data).join("restored").exists());
     cluster.start_node(node_id).unwrap();
     cluster.append_lines(0, "needs the vote of node 0").await;
+}
+
+/// Kills all nodes after an append that has needed the vote of node 0. Returns the height of a block with that vote.
+async fn crash_after_vote(cluster: &mut TestCluster) -> Height {
+    cluster.kill_nodes(&[NodeId(3)]).unwrap();
+    cluster.append_lines(0, "needs the vote of node 0").await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.kill_all_nodes();
+    let log = LogReader::open(&cluster.get_state_path(NodeId(1), StatePart::Data)).unwrap();
+    let heights = log.scan(LogOffset::START).filter_map(|item| match item.unwrap() {
+        LogItem::Record(record) => match record.decode().unwrap()? {
+            LogRecord::Certificate(certificate) => Some(certificate.header.height),
+            _ => None,
+        },
+        _ => None,
+    });
+    heights.max().unwrap()
+}
+
+/// No peer runs, so only the witness can show the vote at `height`.
+async fn assert_start_covers_vote(cluster: &mut TestCluster, height: Height) {
+    cluster.start_node(NodeId(0)).unwrap();
+    let directory = cluster.get_state_path(NodeId(0), StatePart::Counter);
+    wait_until("the counter has the vote or has lost state", async || {
+        let counter = read_counter(&directory).unwrap().unwrap().0;
+        counter.has_lost_state || counter.last_vote.is_some_and(|it| it.block.height >= height)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_start_notices_an_old_counter_that_the_statement_store_cannot_show() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+    let old_counter = cluster.back_up_state(NodeId(0), &[StatePart::Counter]).unwrap();
+    cluster.start_and_wait().await;
+    let height = crash_after_vote(&mut cluster).await;
+    cluster.roll_back_state(&old_counter).unwrap();
+    assert_start_covers_vote(&mut cluster, height).await;
+}
+
+#[tokio::test]
+async fn a_start_repeats_a_vote_whose_three_copies_were_overwritten() {
+    let mut cluster = TestCluster::start(4).await;
+    let height = crash_after_vote(&mut cluster).await;
+    let path = cluster.get_state_path(NodeId(0), StatePart::Counter).join("counter");
+    let mut bytes = fs::read(&path).unwrap();
+    let find_write_count =
+        |page: &[u8]| Some(u64::from_le_bytes(*page.strip_prefix(b"nuvcnt03")?.first_chunk()?));
+    let newest_count = bytes.chunks(4096).filter_map(find_write_count).max();
+    let pages = bytes.chunks_mut(4096).filter(|page| find_write_count(page) == newest_count);
+    pages.for_each(|page| page.fill(0));
+    fs::write(path, bytes).unwrap();
+    assert_start_covers_vote(&mut cluster, height).await;
 }
