@@ -11,7 +11,7 @@ Two files with the same bytes must get one verdict, and it must be true of both:
 |---|---|
 | A trailer line, or a new field | Breaks programs that parse each line as a receipt, and verifiers of earlier releases |
 | Every gap is an error | A time range has gaps after block times have decreased, so a complete response would fail |
-| A marker on every line | No receipt from the middle of a list would verify alone |
+| A marker on every line | No receipt from the middle of a list would verify alone. [Added later](bugs/bug-list-without-both-ends-verified.md) all the same |
 | An end marker without a start is an error | The manual told users to remove leading white space from selections, which leaves that marker |
 | A marker with the number of skipped entries after each gap, and with 0 on the last line | Built first. A caller that trims the whole body removes the start marker, and its complete list then failed |
 | A marker with the number of earlier lines, after each gap and on the last line | Chosen. A trimmed body still has those lines. One test tries all 512 selections of each of three lists |

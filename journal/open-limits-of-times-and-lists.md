@@ -7,7 +7,7 @@ Four wrong answers remain. Each has a test that is expected to fail. The first t
 A receipt must verify offline by itself, and a file may hold any selection of receipts. Each line of a list has all that its receipt has. So whoever holds a list can make the very file that a member has who saved only the
 middle receipts, and `verify` must accept that file. A signature of the list's count does not help, because it is removed with those lines. Only a reader who demands such a signature can notice, which is what a statement is for.
 
-Test: `known_issue_a_list_without_its_first_and_last_line_is_incomplete`.
+That argument covers an editor who removes the markers too. The accident [is fixed](bugs/bug-list-without-both-ends-verified.md).
 
 ## A block that commits after an outage keeps its time
 

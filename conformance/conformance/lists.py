@@ -80,7 +80,8 @@ class ListChecker:
                 runs.append(run := Run(index, index, is_list=is_start))
             run.next_index += 1
         if run is None or not run.is_list:
-            has_all_lines = (preceding_count or 0) <= (run.line_count if run else 0)
+            stated_count = preceding_count or parse_marker_value(b"\t\t\t", line) or 0
+            has_all_lines = stated_count <= (run.line_count if run else 0)
             require(has_all_lines, "a list is incomplete: it lacks earlier lines")
         if run:
             run.line_count += 1

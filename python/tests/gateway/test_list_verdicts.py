@@ -84,6 +84,7 @@ def test_a_list_without_any_part_is_incomplete(verifiers: Verifiers, lines: list
     for selection in [lines[:1], lines[:2], lines[1:], lines[-1:], lines[:1] + lines[2:]]:
         assert verifiers.verify_text(b"".join(selection)) is None
     assert verifiers.verify_text(b"".join(lines[:10] + lines[40:])) is None
+    assert verifiers.verify_text(b"".join(lines[1:-1])) is None
 
 
 def test_a_selection_verifies_with_its_gaps(verifiers: Verifiers, lines: list[bytes]) -> None:
@@ -96,7 +97,7 @@ def test_a_selection_verifies_with_its_gaps(verifiers: Verifiers, lines: list[by
 
 
 def test_a_list_of_an_earlier_release_is_checked(verifiers: Verifiers, lines: list[bytes]) -> None:
-    lines[-1] = lines[-1].lstrip()
+    lines[1:] = map(bytes.lstrip, lines[1:])
     assert verifiers.verify_text(b"".join(lines)) == (0, [])
     assert verifiers.verify_text(b"".join(lines[:-1])) is None
     # A complete list of a time range with a gap had these bytes.
@@ -154,12 +155,12 @@ def test_a_resumed_inbox_verifies_only_if_it_lacks_no_line(
     lines = first[:3] + fetch_inbox(positions[2] + 1)[:3] + fetch_inbox(positions[5] + 1)
     assert [json.loads(line)["position"] for line in lines] == positions
     assert is_valid(lines)
-    # Without its first line, a truncated part consists of single receipts, as for any list.
-    for index in range(1, len(lines)):
+    for index in range(len(lines)):
         assert not is_valid(lines[:index] + lines[index + 1 :]), index
     assert is_valid(first[:1] + fetch_inbox(positions[0] + 1))
     assert not is_valid(first[:3] + fetch_inbox(positions[3] + 1))
-    assert is_valid(first[1:2])
+    assert not is_valid(first[1:-1])
+    assert is_valid([first[1].lstrip()])
 
 
 def test_a_time_range_with_a_gap_is_complete(cluster: LocalCluster, tmp_path: Path) -> None:

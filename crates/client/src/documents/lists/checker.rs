@@ -92,7 +92,7 @@ impl ListGroup {
 #[derive(Clone, Default)]
 pub struct ListChecker {
     groups: BTreeMap<ListKey, ListGroup>,
-    /// The first line outside a list that follows fewer lines than its count marker states.
+    /// The first line outside a list that follows fewer lines than its marker states.
     startless_line_number: Option<u64>,
     /// The first line and the line count of an open list without indexes.
     unindexed_list: Option<(u64, u64)>,
@@ -148,7 +148,8 @@ impl ListChecker {
             None => {}
         }
         // A caller that trims a whole response removes the start marker of a complete list.
-        if group.current_list.is_none() && markers.preceding_count > Some(group.line_count) {
+        let preceding_count = markers.preceding_count.or(markers.ordinal);
+        if group.current_list.is_none() && preceding_count > Some(group.line_count) {
             self.startless_line_number.get_or_insert(line_number);
         }
         group.line_count += 1;

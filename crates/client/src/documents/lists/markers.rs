@@ -13,7 +13,7 @@ pub const STATEMENT_MARKER: &[u8] = b"\t\t ";
 const COUNT_MARKER: &[u8] = b"\t \t";
 /// The start marker of an inbox. The first position of the request follows in binary.
 pub const INBOX_START_MARKER: &[u8] = b" \t  \t";
-/// Precedes each line of an inbox but the first and the last. The number of earlier lines follows in binary.
+/// Precedes each line that has neither a start nor a count marker. The number of earlier lines follows in binary.
 pub const ORDINAL_MARKER: &[u8] = b"\t\t\t";
 
 pub fn format_count_marker(preceding_count: u64) -> Vec<u8> {

@@ -36,7 +36,7 @@ fn select_lines(lines: &[String], mask: u32) -> Vec<String> {
 fn markers_have_the_documented_bytes() {
     assert_eq!(write_list(&[]), [""; 0]);
     assert_eq!(write_range(7..8), [" \t {7 \t }"]);
-    assert_eq!(write_range(7..10), [" \t {7}", "{8}", "\t \t\t {9 \t }"]);
+    assert_eq!(write_range(7..10), [" \t {7}", "\t\t\t\t{8}", "\t \t\t {9 \t }"]);
     assert_eq!(write_list(&[0..1, 7..8]), [" \t {0}", "\t \t\t{7 \t }"]);
 }
 
@@ -46,20 +46,18 @@ fn only_the_whole_list_is_complete_among_selections_with_a_marker() {
         let lines = write_list(&pages);
         for mask in 0..1 << lines.len() {
             let selection = select_lines(&lines, mask);
-            let has_marker = selection.iter().any(|line| !line.starts_with('{'));
             let is_complete = list_errors(&selection).is_empty();
-            assert_eq!(is_complete, !has_marker || selection == lines, "{selection:?}");
+            assert_eq!(is_complete, selection.is_empty() || selection == lines, "{selection:?}");
             let stripped = Vec::from_iter(selection.iter().map(|it| it.trim_start().to_owned()));
             assert_eq!(list_errors(&stripped), [""; 0]);
         }
     }
 }
 
-/// The remaining lines are also those of single receipts, which need no marker.
 #[test]
-fn known_issue_a_list_without_its_first_and_last_line_is_incomplete() {
+fn a_list_without_its_first_and_last_line_is_incomplete() {
     let lines = write_range(0..5);
-    nuvale_test_support::expect_failure(!list_errors(&lines[1..4]).is_empty());
+    assert_eq!(list_errors(&lines[1..4]).len(), 1);
 }
 
 /// As releases 0.5.0 to 0.7.0 wrote it.

@@ -48,31 +48,20 @@ impl ListWriter {
             return Vec::new();
         }
         let mut text = std::mem::take(&mut self.held_text);
-        if let Some(start) = self.inbox_start {
-            let mut line_start = 0;
-            for (ordinal, line_end) in
-                (self.line_count..).zip(memchr::memchr_iter(b'\n', &part.text))
-            {
-                text.extend(match ordinal {
-                    0 => format_marker(INBOX_START_MARKER, start.0),
-                    _ => format_marker(ORDINAL_MARKER, ordinal),
-                });
-                text.extend(&part.text[line_start..=line_end]);
-                line_start = line_end + 1;
-            }
-        } else {
-            if self.line_count == 0 {
-                text.extend(if self.ignores_indexes {
-                    UNINDEXED_START_MARKER
-                } else {
-                    START_MARKER
-                });
-            } else if !self.ignores_indexes && self.next_index < part.indexes.start {
-                text.extend(format_count_marker(self.line_count));
-            }
-            text.extend(&part.text);
+        let mut follows_gap = !self.ignores_indexes && self.next_index < part.indexes.start;
+        let mut line_start = 0;
+        for line_end in memchr::memchr_iter(b'\n', &part.text) {
+            text.extend(match (self.line_count, self.inbox_start) {
+                (0, Some(start)) => format_marker(INBOX_START_MARKER, start.0),
+                (0, None) if self.ignores_indexes => UNINDEXED_START_MARKER.to_vec(),
+                (0, None) => START_MARKER.to_vec(),
+                (count, None) if follows_gap => format_count_marker(count),
+                (count, _) => format_marker(ORDINAL_MARKER, count),
+            });
+            text.extend(&part.text[line_start..=line_end]);
+            (line_start, follows_gap) = (line_end + 1, false);
+            self.line_count += 1;
         }
-        self.line_count += memchr::memchr_iter(b'\n', &part.text).count() as u64;
         self.next_index = part.indexes.end;
         let last_line_end = text.len() - 1;
         let line_end = memchr::memrchr(b'\n', &text[..last_line_end]).unwrap_or(last_line_end);
