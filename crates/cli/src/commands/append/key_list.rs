@@ -5,7 +5,7 @@
 
 use anyhow::{Context, bail};
 use futures::future::try_join_all;
-use nuvale_client::{Client, Envelope, KeyedWriter};
+use nuvale_client::{AppendError, Client, Envelope, KeyedWriter, Rejection};
 
 use super::convert_append_error;
 use super::input::{Payload, Payloads};
@@ -18,7 +18,7 @@ const MAX_CONCURRENT_COMPARISONS: usize = 1024;
 pub struct KeyList {
     client: Client,
     envelope: Envelope,
-    /// By index, as of before this command. Absent for a single file.
+    /// By index, as of before this command.
     committed: Option<Vec<bool>>,
 }
 
@@ -57,6 +57,36 @@ impl KeyList {
         let Some(previous_index) = (index as usize).checked_sub(1) else { return Ok(false) };
         let committed = self.fetch_committed_keys(0).await?;
         Ok(committed.get(previous_index..=index as usize) == Some(&[true, false]))
+    }
+
+    /// Fails if the first key is unused and a later key has the only entry of `payloads`, which it returns. Other
+    /// entries under later keys are no error, because a caller may use such keys for payments of their own.
+    pub async fn check_single_file(
+        &mut self,
+        writer: &KeyedWriter,
+        payloads: Payloads,
+    ) -> anyhow::Result<Payloads> {
+        let (payloads, envelope) = (Vec::from_iter(payloads), self.envelope.clone());
+        if let [Ok(payload)] = &payloads[..]
+            && let committed @ [false, ..] = self.fetch_committed_keys(0).await?
+        {
+            let compare_entry = async |index: u64| {
+                let envelope = build_envelope(&envelope, index);
+                match writer.append_when_ready(&envelope, &payload.bytes).await.await {
+                    Ok(_) => bail!(
+                        "the input is committed as entry {} of this idempotency key: repeat the whole list",
+                        index + 1
+                    ),
+                    Err(AppendError::Rejected(Rejection::KeyConflict { .. })) => Ok(()),
+                    Err(error) => Err(convert_append_error(error)),
+                }
+            };
+            let indexes = (0..).zip(committed).filter(|(_, it)| **it).map(|(index, _)| index);
+            for indexes in Vec::from_iter(indexes).chunks(MAX_CONCURRENT_COMPARISONS) {
+                try_join_all(indexes.iter().map(|index| compare_entry(*index))).await?;
+            }
+        }
+        Ok(Box::new(payloads.into_iter()))
     }
 
     /// Like [`KeyList::check_later_keys`], for an input that can be read only once. Returns all its entries.

@@ -52,13 +52,14 @@ pub async fn number_entries(
     let entry_count = check_in_current_epoch(client, check_files).await?;
     let mut list = KeyList::new(client, &envelope);
     let is_list = entry_count > 1 || matches!(input, Input::Lines(_));
-    let payloads = if is_list && !input.is_regular() {
+    let payloads = if !is_list {
+        let check = list.check_single_file(writer, input.into_payloads()?);
+        check.await.context("nothing was appended")?
+    } else if !input.is_regular() {
         list.check_pipe(writer, input.into_payloads()?).await.context("nothing was appended")?
     } else {
-        if is_list {
-            let check = list.check_later_keys(writer, input.read_regular_files()?, entry_count);
-            check.await.context("nothing was appended")?;
-        }
+        let check = list.check_later_keys(writer, input.read_regular_files()?, entry_count);
+        check.await.context("nothing was appended")?;
         input.into_payloads()?
     };
     let entries = (0..).zip(payloads);

@@ -190,13 +190,15 @@ async fn a_changed_list_under_one_idempotency_key_appends_nothing() {
 
 /// An attempt with the files `a c` has committed only its second entry.
 #[tokio::test]
-async fn known_issue_a_list_that_has_shrunk_to_one_file_appends_nothing() {
+async fn a_list_that_has_shrunk_to_one_file_appends_nothing() {
     let cluster = TestCluster::start(4).await;
-    let append_file = |key: &str| {
+    let append_file = |key: &str, name: &str| {
         let append = format!("append --timeout 60s --idempotency-key {key}");
-        cluster.invoke_as_member(0, &append).with_arguments([write_file(&cluster, "c", "c")])
+        cluster.invoke_as_member(0, &append).with_arguments([write_file(&cluster, name, name)])
     };
-    append_file("K/2").read_json().await;
-    append_file("K").run().await;
-    nuvale_test_support::expect_failure(count_entries(&cluster).await == 1);
+    append_file("K/2", "c").read_json().await;
+    append_file("K", "c").expect_error(1, "is committed as entry 2").await;
+    assert_eq!(count_entries(&cluster).await, 1);
+    append_file("K", "a").read_json().await;
+    assert_eq!(count_entries(&cluster).await, 2);
 }
