@@ -81,6 +81,10 @@ impl StreamTable {
         }
     }
 
+    fn has_keyed_stream(&self) -> bool {
+        self.stream_counts.values().sum::<usize>() < self.heads.count_streams()
+    }
+
     /// Removes the keyed streams of `committee` from the counts, unless that has been done.
     pub fn exclude_keyed_streams(&mut self, committee: &Committee) {
         let (None, Some(keyed_streams)) = (self.keyed_streams, committee.find_keyed_streams())
@@ -227,9 +231,7 @@ impl CommittedState {
     /// For a state from which no node votes. A window that must be empty stays.
     #[must_use]
     pub fn without_key_window(self) -> Self {
-        let committee = self.committee();
-        let has_no_keys = !committee.format_version().has_key_conflicts()
-            || self.tip == committee.genesis_block();
+        let has_no_keys = !self.streams.has_keyed_stream() || self.tip.height == Height(0);
         self.with_key_window(has_no_keys.then(KeyWindow::default))
     }
 

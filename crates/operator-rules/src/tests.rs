@@ -39,7 +39,7 @@ fn check_replacement(
 
 #[test]
 fn an_activation_needs_the_support_of_every_remaining_node() {
-    let mut next = build_configuration(8, 1);
+    let mut next = Configuration { format_version: FormatVersion::V2, ..build_configuration(8, 1) };
     (next.max_faulty, next.standby_nodes) = (1, next.nodes.split_off(6));
     let mut current = Configuration { format_version: FormatVersion::V1, ..next.clone() };
     // The change removes node 5, and adds node 7.

@@ -212,7 +212,7 @@ fn every_changed_byte_of_a_snapshot_is_refused_or_changes_its_id() {
     let snapshot = TestLedger::new(2).capture_snapshot();
     let (bytes, id) = (snapshot.encode(), snapshot.state().compute_snapshot_id());
     let genesis = build_committee(7, 1);
-    for index in (0..bytes.len()).step_by(7) {
+    for index in 0..bytes.len() {
         let mut changed = bytes.clone();
         changed[index] ^= 1;
         if let Ok(decoded) = JoinSnapshot::decode(genesis.clone(), &changed) {

@@ -58,12 +58,12 @@ fn newer_format_version_is_refused_and_left_unchanged() {
     History::with_blocks(1).write_to(directory.path(), 0);
     let path = get_segment_path(directory.path(), 0);
     let mut bytes = fs::read(&path).unwrap();
-    bytes[8] = 3;
+    bytes[8] = 4;
     let checksum = crc_fast::crc32_iscsi(&bytes[..56]);
     bytes[56..60].copy_from_slice(&checksum.to_le_bytes());
     fs::write(&path, &bytes).unwrap();
     let error = get_open_error(directory.path(), build_genesis(), build_options());
-    assert!(matches!(error, StorageError::UnsupportedVersion { version: 3, .. }), "{error}");
+    assert!(matches!(error, StorageError::UnsupportedVersion { version: 4, .. }), "{error}");
     assert_eq!(fs::read(&path).unwrap(), bytes);
 }
 

@@ -20,7 +20,7 @@ use crate::reconfiguration::lost_state::invoke_export;
 use crate::support::{EXECUTABLE, Invocation, Load, Outcome, TIMEOUT, TestCluster, wait_until};
 
 const PREVIOUS_VERSION: &str = "0.7.0";
-const VERSION_ERROR: &str = "format_version is 2, and this program supports 1";
+const VERSION_ERROR: &str = "format_version is 3, and this program supports 1";
 
 fn get_previous_executable() -> PathBuf {
     std::env::var_os("NUVALE_PREVIOUS_RELEASE").unwrap().into()
@@ -57,7 +57,7 @@ async fn upgrade_node(cluster: &mut TestCluster, node_id: NodeId) {
     wait_until("the status has each node's version", async || {
         cluster.get_operator_client().get_status().await.into_iter().all(|report| {
             let expected = match report.node_id <= node_id {
-                true => (env!("CARGO_PKG_VERSION"), 2),
+                true => (env!("CARGO_PKG_VERSION"), FormatVersion::LATEST.0),
                 false => (PREVIOUS_VERSION, 1),
             };
             report.status.is_ok_and(|it| (&*it.version, it.max_format_version.0) == expected)
