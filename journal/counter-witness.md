@@ -33,13 +33,19 @@ A counter with lost state gets no repeat, because a vote would clear the loss. I
 **A wrong first design** repeated every kind of request. A repeated report or first vote enters its view in the new enclave process, which may then echo in a view in which its predecessor has echoed (E4).
 So only votes within the stored view are repeated, and the rest is stored after the signature.
 
+## Model check
+
+`rejoin/witness/model_check.rs` runs the real witness and signer through every interleaving of both channels' requests, enclave writes, witness writes and releases, for eight requests in two views.
+Up to two crashes drop the writes in flight, and may restore any earlier counter. None of its 64,951 states has a counter without lost state that lacks a released statement, lost state after a crash alone,
+or echoes of two processes in one view. Each of six mutations violates one of those. It repeats the host's few lines that hold a response, and omits epochs, a restart of the enclave alone, and all that follows lost state.
+
 ## Cost
 
 - Each request for votes adds one write of 4 KiB and one flush on the data directory's disk, and wakes one thread. They run beside the enclave's two writes and its flush. On a disk that serializes flushes, or
   that a large log write occupies, the vote waits for them.
 - A leader change adds one write in series to a report, to a view start, and to a node's first statement in a view for which it has signed neither.
 - A node whose data disk hangs signs no report. A start may wait for one write of the counter.
-- The simulator's witness takes no time, so timed simulations omit these costs.
+- The simulator's witness takes no time, so timed simulations omit these costs. They have not been measured.
 
 ## What remains
 

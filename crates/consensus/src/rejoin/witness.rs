@@ -152,4 +152,6 @@ fn find_requested_vote(request: &Request) -> Option<((Epoch, View), (View, Heigh
 }
 
 #[cfg(test)]
+mod model_check;
+#[cfg(test)]
 mod tests;

@@ -6,18 +6,18 @@ use nuvale_types::{Digest, Header, NodeId};
 
 use super::*;
 
-fn start_signer(counter: Option<Counter>) -> Signer {
+pub(super) fn start_signer(counter: Option<Counter>) -> Signer {
     let ledger_id = build_committee(4, 1).ledger_id();
     Signer::new(derive_enclave_key(NodeId(0)), ledger_id, false, counter)
 }
 
-fn load_witness(stored: Option<&[u8]>) -> CounterWitness {
+pub(super) fn load_witness(stored: Option<&[u8]>) -> CounterWitness {
     let stored = stored.map(|bytes| decode(bytes).unwrap());
     CounterWitness::from_stored(stored, derive_enclave_key(NodeId(0)).public_key())
 }
 
 /// A chain of three blocks in each of the views 1 to 3.
-fn list_requests() -> Vec<Request> {
+pub(super) fn list_requests() -> Vec<Request> {
     let template = Branch::new(build_committee(4, 1)).add_entries(&["a"]);
     let mut header: Header = template.find_tip_header().unwrap().to_owned();
     let (mut requests, epoch) = (Vec::new(), Epoch(0));
