@@ -155,13 +155,14 @@ pub(crate) fn compact_reports(
 mod tests {
     use nuvale_execution::fixtures::ChainBuilder;
     use nuvale_types::NodeId;
-    use nuvale_types::fixtures::{build_committee, sign_statement};
+    use nuvale_types::fixtures::{build_committee_with_version, sign_statement};
 
     use super::*;
 
     #[test]
     fn a_refused_report_is_not_remembered() {
-        let committee = build_committee(4, 1);
+        // Without an echo round, the report needs no lock.
+        let committee = build_committee_with_version(4, 1, nuvale_types::FormatVersion::V2);
         let commit = ChainBuilder::new(committee.clone()).commit_batches(Vec::new());
         let voted = &commit.blocks[0].full_block;
         let statement = Statement::Report { view: View(2), last_vote: Some(voted.id) };

@@ -3,7 +3,7 @@
 use std::fs;
 
 use nuvale_testkit::local_cluster::{ClusterSpecification, StatePart};
-use nuvale_types::NodeId;
+use nuvale_types::{FormatVersion, NodeId};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::disaster::format_export;
@@ -80,10 +80,19 @@ async fn a_plan_names_a_surviving_leader_that_has_proposed_two_blocks() {
     plan.expect_error(1, &format!("node {leader_id} proposed two blocks")).await;
 }
 
-/// C6: a survivor with a complete log is honest, so the age of its counter must not change a plan.
+/// C6: a survivor with a complete log is honest, so the age of its counter must not change a plan. With an
+/// echo round a report also has the counter's lock, which only decides a fork.
 #[tokio::test]
 async fn an_earlier_copy_of_the_counter_gives_the_same_report() {
-    let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(0));
+    let specification = ClusterSpecification {
+        node_count: 4,
+        member_count: 4,
+        test_ledger: true,
+        format_version: FormatVersion::V2,
+        ..Default::default()
+    };
+    let (mut cluster, node_id) = (TestCluster::create_from(specification).await, NodeId(0));
+    cluster.start_and_wait().await;
     cluster.stop_nodes(&[node_id]).await.unwrap();
     let old_counter = cluster.back_up_state(node_id, &[StatePart::Counter]).unwrap();
     // Without node 3, every commit needs the vote of node 0.
