@@ -20,7 +20,7 @@ const DAY_COUNT: u64 = 9;
 const RECENT_RUN_COUNT: u64 = 12;
 /// Half of the keys at which a memtable is flushed.
 const MEMTABLE_KEY_COUNT: usize = 100_000;
-const LOOKED_UP_KEY_COUNT: usize = 1_000_000;
+const LOOKED_UP_KEY_COUNT: usize = 500_000;
 
 #[derive(Parser)]
 struct Arguments {
@@ -34,12 +34,8 @@ fn generate_digests(count: usize) -> Vec<KeyDigest> {
     (0..count).map(|_| KeyDigest(rand::random())).collect()
 }
 
-/// Of memory without a file, once the allocator has had time to release what is unused.
+/// Of memory without a file. Set `MIMALLOC_PURGE_DELAY=0`, or it includes what the allocator keeps for reuse.
 fn measure_resident_bytes() -> Result<f64> {
-    for _ in 0..3 {
-        std::thread::sleep(std::time::Duration::from_millis(600));
-        drop(std::hint::black_box(Vec::<u8>::with_capacity(64 << 20)));
-    }
     let status = fs::read_to_string("/proc/self/status")?;
     let line = status.lines().find_map(|it| it.strip_prefix("RssAnon:")).context("no RssAnon")?;
     Ok(1024.0 * line.trim().trim_end_matches(" kB").parse::<f64>()?)
@@ -101,18 +97,25 @@ fn main() -> Result<()> {
         byte_count / key_count as f64
     );
     for is_cached in [true, false] {
+        print!("  ns per absent key, {}:", if is_cached { "cached" } else { "uncached" });
+        let mut read_rate = 0.0;
         for keys_per_lookup in [1, 2, 64] {
-            let digests = generate_digests(LOOKED_UP_KEY_COUNT);
-            match is_cached {
-                true => drop(measure_lookups(&index, &digests, (keys_per_lookup, false))?),
-                false => discard_cached_pages(directory.path())?,
+            print!(" {keys_per_lookup} per lookup");
+            for _ in 0..3 {
+                let digests = generate_digests(LOOKED_UP_KEY_COUNT);
+                match is_cached {
+                    true => drop(measure_lookups(&index, &digests, (keys_per_lookup, false))?),
+                    false => discard_cached_pages(directory.path())?,
+                }
+                let (ns, reads) = measure_lookups(&index, &digests, (keys_per_lookup, false))?;
+                print!(" {ns:.0}");
+                read_rate += reads / 9.0;
             }
-            let (ns, reads) = measure_lookups(&index, &digests, (keys_per_lookup, false))?;
-            print!("{keys_per_lookup} per lookup: {ns:.0} ns, {reads:.5} reads; ");
+            print!(";");
         }
-        println!("absent keys, pages {}", if is_cached { "cached" } else { "on the disk" });
+        println!(" {read_rate:.5} reads");
     }
     let (ns, reads) = measure_lookups(&index, &old_digests, (1, true))?;
-    println!("a repeat of the first day: {:.0} µs, {reads:.1} reads", ns / 1000.0);
+    println!("  a repeat of the first day: {:.0} µs, {reads:.1} reads", ns / 1000.0);
     Ok(())
 }

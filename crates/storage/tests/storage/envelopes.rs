@@ -361,9 +361,22 @@ fn a_search_reads_no_entry_of_another_member() {
     assert_eq!(find_key(&node, BLOCKED_KEY, None).unwrap(), None);
 }
 
+fn build_format_2_genesis() -> Committee {
+    let mut configuration = build_genesis().configuration().clone();
+    configuration.format_version = FormatVersion::V2;
+    Committee::from_genesis(configuration).unwrap()
+}
+
+fn open_format_2_node(directory: &Path, options: StorageOptions) -> TestNode {
+    TestNode::open_with_genesis(directory, build_format_2_genesis(), options)
+}
+
 /// The ledger of `fixtures/envelopes-0.8.0.run`, whose tree has two levels.
 fn build_history_of_short_terms() -> History {
-    let mut history = build_history(25);
+    let builder = ChainBuilder::new(build_format_2_genesis());
+    let mut history = History { builder, commits: Vec::new(), leaves: Vec::new() };
+    history.add_blocks(2);
+    add_enveloped_blocks(&mut history, 0..25);
     add_keyed_entries(&mut history, 0, BLOCKED_KEY, 1);
     add_keyed_entries(&mut history, 1, COLLIDING_KEY, 40);
     history
@@ -372,13 +385,13 @@ fn build_history_of_short_terms() -> History {
 #[test]
 fn a_run_of_release_0_8_0_is_searched_without_a_rebuild() {
     let (directory, mut history) = (tempfile::tempdir().unwrap(), build_history_of_short_terms());
-    TestNode::open(directory.path(), build_options()).commit(&history.commits);
+    open_format_2_node(directory.path(), build_options()).commit(&history.commits);
     let [path] = &list_run_files(directory.path())[..] else { panic!("expected one run") };
     let stored = include_bytes!("../fixtures/envelopes-0.8.0.run");
     assert_ne!(fs::read(path).unwrap(), stored);
     fs::write(path, stored).unwrap();
 
-    let mut node = TestNode::open(directory.path(), build_flushing_options());
+    let mut node = open_format_2_node(directory.path(), build_flushing_options());
     add_enveloped_blocks(&mut history, 25..45);
     commit_with_runs(&mut node, &history, directory.path());
     wait_until("the new runs are merged", || list_run_files(directory.path()).len() <= 9);
@@ -390,13 +403,13 @@ fn a_run_of_release_0_8_0_is_searched_without_a_rebuild() {
 #[test]
 fn keys_are_found_in_a_run_of_release_0_8_0_until_the_key_index_is_built() {
     let (directory, mut history) = (tempfile::tempdir().unwrap(), build_history_of_short_terms());
-    TestNode::open(directory.path(), build_options()).commit(&history.commits);
+    open_format_2_node(directory.path(), build_options()).commit(&history.commits);
     let [path] = &list_run_files(directory.path())[..] else { panic!("expected one run") };
     fs::write(path, include_bytes!("../fixtures/envelopes-0.8.0.run")).unwrap();
     fs::remove_dir_all(directory.path().join("index/keys")).ok();
     fs::write(directory.path().join("index/keys"), "").unwrap();
 
-    let mut node = TestNode::open(directory.path(), build_options());
+    let mut node = open_format_2_node(directory.path(), build_options());
     add_enveloped_blocks(&mut history, 25..28);
     node.commit(node.get_missing(&history));
     wait_until_searchable(&node, &history);

@@ -393,11 +393,18 @@ fn a_part_of_the_history_is_split_below_the_joined_part() {
     assert_only_lost_entries_are_refused(&history, &node);
 }
 
-/// Member 0 has a lost key. Member 1 has keys on both sides of the loss, and member 2 only before it.
+/// Member 0 has a lost key. Member 1 has keys on both sides of the loss, and member 2 only before it and
+/// after the join, so that the part of the log after the loss has none of its entries.
 #[test]
 fn a_signed_loss_makes_only_the_keys_of_its_members_unknown() {
-    let keys =
-        [(3, 0, "early"), (4, 1, "early"), (5, 2, "early"), (25, 0, "lost"), (40, 1, "late")];
+    let keys = [
+        (3, 0, "early"),
+        (4, 1, "early"),
+        (5, 2, "early"),
+        (25, 0, "lost"),
+        (40, 1, "late"),
+        (260, 2, "late"),
+    ];
     let mut history = History::with_blocks(0);
     for index in 0..300 {
         history.builder.timestamp_ms = index as u64 + 1;

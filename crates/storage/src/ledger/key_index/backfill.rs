@@ -69,13 +69,7 @@ impl Ledger {
         for positions in losses {
             let mut member_ids = BTreeSet::new();
             for &stream in &streams {
-                let count_entries =
-                    |size| match self.get_reader().count_stream_entries(stream, size) {
-                        Err(StorageError::MissingHistory) => Ok(None),
-                        count => count.map(Some),
-                    };
-                let count = count_entries(positions.start)?;
-                if count.is_none() || count != count_entries(positions.end)? {
+                if self.may_have_entry(stream, &positions)? {
                     member_ids.insert(stream.member_id);
                 }
             }
@@ -83,6 +77,27 @@ impl Ledger {
         }
         self.keys.tables.write().lost_keys = lost_keys;
         Ok(())
+    }
+
+    /// False if `stream` has equal lengths on both sides of the gap `positions`. A part of the log between two gaps
+    /// confirms only the lengths of the streams with an entry there, so the next part may have to.
+    fn may_have_entry(
+        &self,
+        stream: StreamKey,
+        positions: &Range<u64>,
+    ) -> Result<bool, StorageError> {
+        let gaps =
+            self.iter_stores().filter_map(|it| Some(it.history.as_ref()?.get_gap().positions));
+        let sizes = gaps.chain([positions.clone(), 0..0]).flat_map(|it| [it.start, it.end]);
+        let sizes = BTreeSet::from_iter(sizes);
+        let count_entries = |size: &u64| match self.get_reader().count_stream_entries(stream, *size)
+        {
+            Err(StorageError::MissingHistory) => None,
+            count => Some(count),
+        };
+        let before = sizes.range(..=positions.start).rev().find_map(count_entries).transpose()?;
+        let after = sizes.range(positions.end..).find_map(count_entries).transpose()?;
+        Ok(before.is_none() || before != after)
     }
 
     fn read_keys(

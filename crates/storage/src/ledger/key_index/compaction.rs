@@ -1,11 +1,13 @@
 //! Removes damaged and expired runs, merges the others into one per day, and builds the filter's shards.
 
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use super::filter::{SHARD_COUNT, Shard, TAG_COUNT, TagStarts, get_shard_terms};
 use super::run::{RateLimit, Run, RunWriter, visit_records};
 use super::state::KeyIndex;
+use crate::StorageError;
 use crate::ledger::Ledger;
 use crate::ledger::pacer::{Interruption, Pacer, StopSignal};
 use crate::ledger::run_file::{self, select_merged_runs};
@@ -17,6 +19,8 @@ const FINAL_RECORD_COUNT: u64 = 1 << 27;
 const MAX_MERGED_RUN_COUNT: usize = 64;
 /// A shard is built again once one of this many of its entries is of a removed run.
 const STALE_ENTRY_RATIO: u64 = 32;
+/// These threads build the shards after a start.
+const START_THREAD_COUNT: usize = 4;
 /// Merges and the shards that replace others read at this rate, which is 5 times what they need at the peak.
 const READ_BYTES_PER_SECOND: u64 = 128 << 20;
 
@@ -64,6 +68,29 @@ impl KeyIndex {
         Ok(())
     }
 
+    /// After a start. It has no rate limit, because each key of such a shard costs a read of every run.
+    pub(super) fn build_missing_shards(
+        &self,
+        check_stop: &(dyn Fn() -> Result<(), Interruption> + Sync),
+    ) -> Result<(), Interruption> {
+        let build_shards = |first_index| {
+            ((first_index..SHARD_COUNT).step_by(START_THREAD_COUNT))
+                .filter(|index| self.tables.read().shards[*index].is_none())
+                .try_for_each(|index| self.build_shard(index, &mut |_| check_stop()))
+        };
+        thread::scope(|scope| {
+            let spawn_thread =
+                |index| thread::Builder::new().spawn_scoped(scope, move || build_shards(index));
+            Vec::from_iter((0..START_THREAD_COUNT).map(spawn_thread)).into_iter().try_for_each(
+                |it| {
+                    it.map_err(StorageError::ThreadSpawn)?
+                        .join()
+                        .expect("a shard's build has panicked")
+                },
+            )
+        })
+    }
+
     /// `inputs` are adjacent. Returns them, for the removal of their files.
     pub(super) fn merge_runs(
         &self,
@@ -102,11 +129,8 @@ impl Compaction {
         self.remove_runs(ledger)?;
         let mut pacer = Pacer::new(READ_BYTES_PER_SECOND, Instant::now());
         let mut limit_rate = |byte_count| pacer.limit_rate(byte_count, stop);
-        let missing_index = ledger.keys.tables.read().shards.iter().position(Option::is_none);
-        if let Some(index) = missing_index {
-            // Until then, each of its keys costs a read of every run.
-            ledger.keys.build_shard(index, &mut |_| stop.sleep(Duration::ZERO))?;
-            return Ok(true);
+        if ledger.keys.tables.read().shards.iter().any(Option::is_none) {
+            return ledger.keys.build_missing_shards(&|| stop.sleep(Duration::ZERO)).map(|()| true);
         }
         let outdated_index = self.select_outdated_shard(&ledger.keys);
         if let Some(index) = outdated_index {

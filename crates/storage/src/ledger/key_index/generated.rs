@@ -9,7 +9,6 @@ use nuvale_types::fixtures::build_configuration;
 use nuvale_types::{Digest, EpochChain, MemberId};
 use rand::RngExt;
 
-use super::filter::SHARD_COUNT;
 use super::memtable::Memtable;
 use super::run::{Record, RunWriter, Seed};
 use super::state::KeyIndex;
@@ -73,7 +72,8 @@ impl GeneratedKeyIndex {
     }
 
     pub fn build_filter(&self) {
-        (0..SHARD_COUNT).for_each(|it| expect_success(self.0.build_shard(it, &mut |_| Ok(()))));
+        self.0.tables.write().shards.fill(None);
+        expect_success(self.0.build_missing_shards(&|| Ok(())));
     }
 
     pub fn merge_runs(&self, indexes: Range<usize>) {
