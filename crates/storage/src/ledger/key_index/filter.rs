@@ -1,6 +1,6 @@
-//! One filter over all runs, in about 2.35 bytes per key. It tells which runs may have a term.
+//! One filter over all runs, in about 2.3 bytes per key. It tells which runs may have a term.
 //!
-//! A term's first bits select a *shard*, and then a *bucket* with two *entries* on average. An entry has 13 more
+//! A term's first bits select a *shard*, and then a *bucket* with about two *entries*. An entry has 13 more
 //! bits of a term, and the *tag* of one of eight ranges of positions. Nothing is ever removed: a shard is built
 //! again from the runs once it has grown or has many deleted keys. See `journal/key-index.md`.
 
@@ -13,13 +13,13 @@ pub(super) const SHARD_COUNT: usize = 1 << SHARD_BITS;
 const TAG_BITS: u32 = 3;
 pub(super) const TAG_COUNT: usize = 1 << TAG_BITS;
 const BUCKETS_PER_GROUP: usize = 56;
-const PLANNED_ENTRIES_PER_GROUP: usize = 2 * BUCKETS_PER_GROUP;
+const PLANNED_ENTRIES_PER_GROUP: usize = 128;
 /// All shards then have room for a few flushes, in 150 KB.
 const MIN_GROUP_COUNT: usize = 64;
 /// A bucket with this many entries takes no more, and matches every term and tag.
 const SATURATED_COUNT: usize = 15;
 /// The unused entries after each group, so that an insertion moves few others.
-const SPARE_ENTRIES_PER_GROUP: usize = 4;
+const SPARE_ENTRIES_PER_GROUP: usize = 3;
 /// After the last group, which cannot move a successor.
 const LAST_SPARE_ENTRY_COUNT: usize = 256;
 
