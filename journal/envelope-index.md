@@ -53,4 +53,4 @@ the block layer instead. The largest member of the workload receives 23,000 entr
 
 ## Open
 
-Each new key probes one filter page of every run of the last 8 days, and the cache holds the filters of 16 million keys. No ledger with more keys was measured.
+Keys have since moved to [an index of their own](key-index.md). The runs of recipients and references are still never archived.

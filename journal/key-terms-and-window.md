@@ -34,4 +34,4 @@ far ahead, which stops payments. With the client's time in the request, they con
 
 ## Open
 
-A key whose entry cannot be read still fails the other keys of its request.
+[The key index](key-index.md) has since replaced these terms, and gives each key its own outcome.

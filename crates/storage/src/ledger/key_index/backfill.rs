@@ -148,6 +148,10 @@ impl Backfill {
             self.0 = None;
             return Ok(false);
         };
+        // Otherwise the list of keyed streams could lack one that begins in the gap's last commit.
+        if gap.end > ledger.index.read().size() {
+            return Ok(false);
+        }
         self.0.take_if(|run| run.memtable.positions.end != gap.end);
         let PartialRun { memtable, member_ids } = self.0.get_or_insert_with(|| PartialRun {
             memtable: Memtable::new(gap.end, 0),
