@@ -49,7 +49,9 @@ def verify_keyed_submission(verifier: Verifier, encoded: bytes) -> tuple[bytes, 
         entry["salt"] = hashlib.sha256(salt + U64(sequence)).hexdigest()[:32]
         leaf_hashes.append(hash_entry(entry, payload))
         key = payload[18 : 18 + payload[17]]
-        key_digests.append(hashlib.sha256(b"nuvale/2/key\0" + U32(member_id) + key).hexdigest()[:32])
+        key_digests.append(
+            hashlib.sha256(b"nuvale/2/key\0" + U32(member_id) + key).hexdigest()[:32]
+        )
     read_version = reader.read()
     assert read_version == DIGEST(epoch.span["last_genesis_digest"]) + U64(1)
     digest = DIGEST(
@@ -71,7 +73,9 @@ def test_a_header_covers_the_read_versions_and_the_skip_list() -> None:
     assert bytes.fromhex(vector["batch_hex"]) == batch_prefix + b"".join(submissions)
     batch_list = U32(1) + DIGEST(hash_message("batch", batch_prefix, first[0], second[0]))
     skip_list = U32(1) + b"\2"
-    assert vector["header"]["batch_list_digest"] == hash_message("batch-list", batch_list, skip_list)
+    assert vector["header"]["batch_list_digest"] == hash_message(
+        "batch-list", batch_list, skip_list
+    )
     block, prefix = bytes.fromhex(vector["block_hex"]), HEADER(vector["header"]) + batch_list
     assert (block[: len(prefix)], block[len(prefix) + 64 :]) == (prefix, b"\0" + skip_list)
 
