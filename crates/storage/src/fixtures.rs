@@ -54,7 +54,9 @@ impl AgedLedger {
             let stream_ids = (1..=STREAMS_PER_MEMBER).map(StreamId);
             stream_ids.map(|stream_id| (StreamKey { member_id: member.id, stream_id }, head))
         }));
-        let bytes = encode(&(builder.state.epochs().proofs(), Some(certificate), frontier, heads));
+        let proofs = builder.state.epochs().proofs();
+        let bytes =
+            encode(&(proofs, Some(certificate), frontier, heads, builder.state.key_window()));
         Self {
             state: CommittedState::decode(genesis.clone(), &bytes).unwrap(),
             genesis,

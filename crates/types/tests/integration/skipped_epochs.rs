@@ -224,7 +224,8 @@ fn only_a_recovery_follows_a_completed_change_of_members_with_an_unproved_tail()
 /// The independent verifier in `conformance/` must accept the same sequences of proofs.
 #[test]
 fn the_published_sequences_are_those_that_the_verifier_accepts() {
-    let mut history = EpochHistory::new(fixtures::build_committee_with_version(4, 1, FormatVersion::V2));
+    let mut history =
+        EpochHistory::new(fixtures::build_committee_with_version(4, 1, FormatVersion::V2));
     let genesis = history.epochs.clone();
     history.rotate_keys(3);
     history.end_epoch(UNPROVED_RECOVERY, |_| {});
