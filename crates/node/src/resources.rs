@@ -161,8 +161,18 @@ impl Resources {
         {
             tracing::warn!(%error, "cannot read the chain of the last vote, so the node signs no report until it votes again or restarts");
         }
-        let mut enclave =
-            EnclaveClient::new(options.enclave.clone(), identity, stored_witness, events.clone())?;
+        let (opened_events, stored_events) = (events.clone(), events.clone());
+        let on_opened = move |opened| opened_events.send_event(Event::EnclaveOpened(opened));
+        let on_stored = move |result: anyhow::Result<()>| {
+            stored_events.send_event(result.map_or_else(Event::Failure, |()| Event::WitnessStored))
+        };
+        let mut enclave = EnclaveClient::new(
+            options.enclave.clone(),
+            identity,
+            stored_witness,
+            on_opened,
+            on_stored,
+        )?;
         enclave.attach_session(session, &counter);
         health.publish_start_step(StartStep::LoadState);
         Ok(Self { storage, epochs, enclave, counter })

@@ -19,7 +19,6 @@ pub use self::session::{
 };
 pub use self::witness_file::StoredWitness;
 use self::witness_file::{WitnessVersion, WitnessWriter};
-use crate::events::{Event, EventSender};
 
 pub const CHANNELS: [EnclaveChannel; 2] = [EnclaveChannel::Proposal, EnclaveChannel::Counter];
 /// Above the tokens of the peer connections.
@@ -47,15 +46,16 @@ impl EnclaveClient {
         source: EnclaveSource,
         identity: Identity,
         stored: StoredWitness,
-        events: EventSender,
+        on_opened: impl Fn(anyhow::Result<Box<OpenedSession>>) + Send + Sync + 'static,
+        on_stored: impl Fn(anyhow::Result<()>) + Send + 'static,
     ) -> anyhow::Result<Self> {
         let witness = CounterWitness::from_stored(stored.witness.clone(), identity.key);
-        let witness_writer = WitnessWriter::start(stored, events.clone())?;
+        let witness_writer = WitnessWriter::start(stored, on_stored)?;
         let (ended_sessions, receiver) = mpsc::channel();
         let replace_sessions = move || {
             for (session, witness) in receiver {
                 let opened = reconnect_to_enclave(&source, identity, session, &witness);
-                events.send_event(Event::EnclaveOpened(opened.map(Box::new)));
+                on_opened(opened.map(Box::new));
             }
         };
         (std::thread::Builder::new().name("enclave-connect".into()).spawn(replace_sessions))

@@ -16,8 +16,6 @@ use nuvale_types::Digest;
 use nuvale_types::encoding::{decode, decode_prefix, encode};
 use parking_lot::{Condvar, Mutex};
 
-use crate::events::{Event, EventSender};
-
 const FILE_NAME: &str = "counter.witness";
 const MAGIC: [u8; 8] = *b"NUVALWI1";
 const SLOT_BYTES: usize = CounterWitness::MAX_BYTES.next_multiple_of(4096);
@@ -76,13 +74,17 @@ struct WriteQueue {
 pub struct WitnessWriter(Arc<(Mutex<WriteQueue>, Condvar)>);
 
 impl WitnessWriter {
-    pub fn start(stored: StoredWitness, events: EventSender) -> anyhow::Result<Self> {
+    /// `on_stored` gets a failure, and the end of each awaited write.
+    pub fn start(
+        stored: StoredWitness,
+        on_stored: impl Fn(anyhow::Result<()>) + Send + 'static,
+    ) -> anyhow::Result<Self> {
         let shared = Arc::<(Mutex<WriteQueue>, Condvar)>::default();
         let writer = Self(shared.clone());
         let write_until_failure = move || {
-            let result = write_witnesses(&stored, &shared, &events);
+            let result = write_witnesses(&stored, &shared, &on_stored);
             if let Err(error) = result.with_context(|| format!("cannot write {:?}", stored.path)) {
-                events.send_event(Event::Failure(error));
+                on_stored(Err(error));
             }
         };
         (std::thread::Builder::new().name("counter-witness".into()).spawn(write_until_failure))
@@ -100,7 +102,7 @@ impl WitnessWriter {
         version
     }
 
-    /// If it returns false, an [`Event::WitnessStored`] follows.
+    /// If it returns false, a call of `on_stored` follows.
     pub fn poll_durability(&self, version: WitnessVersion) -> bool {
         let mut queue = self.0.0.lock();
         let is_durable = queue.durable_version >= version;
@@ -119,7 +121,7 @@ impl Drop for WitnessWriter {
 fn write_witnesses(
     stored: &StoredWitness,
     (queue, changed): &(Mutex<WriteQueue>, Condvar),
-    events: &EventSender,
+    on_stored: &impl Fn(anyhow::Result<()>),
 ) -> io::Result<()> {
     let (mut file, mut write_count) = (None, stored.write_count);
     loop {
@@ -144,7 +146,7 @@ fn write_witnesses(
         state.durable_version = version;
         if std::mem::take(&mut state.is_awaited) {
             drop(state);
-            events.send_event(Event::WitnessStored);
+            on_stored(Ok(()));
         }
     }
 }
@@ -189,11 +191,12 @@ mod tests {
         });
         for witness in &witnesses {
             let (sender, receiver) = crossbeam_channel::unbounded();
-            let events = EventSender::new(move |event| drop(sender.send(event)));
-            let writer = WitnessWriter::start(StoredWitness::read_file(directory.path()), events);
+            let on_stored = move |result| drop(sender.send(result));
+            let writer =
+                WitnessWriter::start(StoredWitness::read_file(directory.path()), on_stored);
             let writer = writer.unwrap();
             if !writer.poll_durability(writer.store_witness(witness)) {
-                assert!(matches!(receiver.recv().unwrap(), Event::WitnessStored));
+                receiver.recv().unwrap().unwrap();
             }
             assert_eq!(StoredWitness::read_file(directory.path()).witness.as_ref(), Some(witness));
         }
