@@ -1,7 +1,7 @@
 # Conflicts by key
 
-This is the design of keyed appends for format version 3. **No format version has it yet.** A model that did not write the first draft attacked it on paper, against the code, and
-[model-checked](../crates/model/src/key_conflicts.rs) the result. Nothing was timed: each figure is counted, estimated or taken from an earlier measurement, and says which.
+Format version 3 has this design of keyed appends. It was attacked on paper and [model-checked](../crates/model/src/key_conflicts.rs) before it was built, and the code was then reviewed by someone who did not write it.
+[The protocol](../docs/internals/protocol.md#idempotency-keys) states the rules I1 to I6, and [the keyed writer](keyed-writer.md) has the measurements of whole appends. Each figure here says whether it is measured, counted or estimated.
 
 ## Problem
 
@@ -12,63 +12,22 @@ The target is no failed append with 1, 2 or 10 writers per member, and a p99 wit
 
 The design is optimistic concurrency control. A submission states up to which size its keys were absent, and the voters check the positions after that.
 
-## Rules
+## What the implementation changed
 
-### I1. The read version
+| The design | What was built, and why |
+|---|---|
+| The read version follows the entry count | It follows the payloads, and a bit of the count announces it. Storage, compression and reads of single entries all assume that the payloads start at a fixed offset |
+| Decoding checks each envelope | Decoding does not know the ledger's marker. It requires one marker for all entries and computes the key digests, and verification compares that marker once |
+| A successor of a skipped submission is not charged, and skips count toward a useless batch | **Together these were a defect.** A member could follow a conflict of 200 B with 1 MiB of successors, pay for the 200 B, and make every batch of its origin useless. An honest conflict did the same to any small batch. So the origin now [isolates](../crates/flow/src/ingress/isolation.rs) a member whose keyed bytes exceed three quarters of a batch, which costs one more batch. Charging successors was rejected on paper: the retries of a contested bulk request skip about twice what they append, so an honest member would be refused |
+| The origin refuses what I3 skips in a discarded batch | Unless it shares a key with an earlier submission of that batch. That one has not committed, so no lookup would confirm the conflict, and the writer would leave an honest origin. It gets `RETRY` |
+| A discard also refuses the member's other submissions | Only if the batch has another member, whom that protects |
+| An invalid read version fails with the signature | Also at admission. One failure in a batch makes the origin verify each signature alone, so an uncharged failure there would double its work |
+| A certified block is exempt from the check | It is checked first, and its list is followed only if that fails. Finding out whether a block is exempt walks the pending chain |
+| Two tables of 50 MiB with digests and positions | Two of 10 MiB with indexes into the records. A probe for an absent key reads only the 2 MiB of control bytes, and clearing a table writes only those |
+| One set of all uncommitted keys | One map per block, like the stream heads, so a fork needs no removal. A key is probed only in the blocks in which its member has a key after the read size |
+| The activation names a range that no member uses | Execution does not rely on that. The stream counts omit the whole range from the activation on, so a snapshot and a replay agree even if a numbered stream is in it |
 
-A keyed submission's signature covers its *read version*: an epoch's genesis digest and a *read size*.
-
-- A lookup names the digest, which the writer fixes before it asks. A node answers only if that is its current epoch. It states the size that its index covered before the search, and each key's last use below it within the retention period.
-  It refuses if it lacks any part of that range.
-- The read size is the lowest size among `f + 1` voters of that epoch that each find all the keys absent. With more such answers, it is the `f + 1`-th highest.
-- The writer accepts no size below the epoch's start, nor more than 2^18 below its newest verified checkpoint of that epoch. After a refusal for a key, it accepts none below a size that a quorum has confirmed since.
-
-### I2. Validity
-
-The configuration names the first of 1,024 *keyed streams*, and no later change moves it. These checks need only the committee, so they stand beside the member's signature. A batch that fails one is invalid.
-
-1. A submission has a read version exactly if it is on a keyed stream. Every entry there has a key, and no other entry has one.
-2. The digest is that of the batch's epoch.
-3. The read size is at least the epoch's starting size.
-4. A submission's keys are distinct, and a batch has at most 16,384 keys.
-
-Keyed streams do not count toward `max_streams_per_member`. Below the activation, a key counts on stream 4294967295 only, as before.
-
-### I3. The window
-
-The *window* is a function of the epoch's chain, and is empty at its start. It has two *generations* of key digests with their last positions, and for each member the position of its last key.
-After a block that brings the current generation to 2^20 keys, that generation replaces the previous one. The *window's start* is where the previous generation began, and 0 until one has been dropped.
-
-A submission that continues its stream, in an epoch that is not sealed, is skipped if:
-
-- it has *expired*: its read size is below the window's start after the parent block, and its member has a key at or after the read size; or
-- it *conflicts*: one of its keys has a position at or after the read size.
-
-Both include the keys of uncommitted ancestors and of earlier submissions in the block.
-
-### I4. The skip list
-
-A block has a bitmap of exactly the submissions that I3 skips, under `batch_list_digest`. An empty one leaves that digest as it is today, so headers, the enclave and recovery blocks do not change. Execution follows the bitmap and needs no window.
-
-- **A node compares the bitmap with I3 before it logs the block**, where it checks for useless batches, and with the same exemptions for certified blocks.
-- **A recovery plan does the same for every uncertified block.** Reports carry the window, and more than `t` must agree on it, as on the stream heads.
-- A snapshot's ID covers the window. The ID of a part of the history omits it, like the close state. A node without a window validates no uncertified block and gives no complete report, until it has reread the keys from its log or has joined.
-
-### I5. The writer
-
-- It takes a random one of the last 16 keyed streams. After a sequence conflict with another writer it doubles that range, up to 1,024, and draws again. Lookups overlap submissions, and nobody yields.
-- It looks keys up just before it signs, and keeps at most 2^16 keys signed and unresolved. It has each key in at most one submission of its chain.
-- After a refusal for a key, it looks up the keys of that submission and its successors again. It shuffles the absent ones, and signs them as up to 16 submissions, ahead of any newer key.
-- It changes its origin if that lookup confirms neither a conflict nor a read size at least 2^20 behind.
-- It reports a repeat or `key_conflict` from a verified entry at the position that `f + 1` nodes name as the key's last use. For `key_conflict`, their size must be one that a quorum has confirmed during the call.
-  If the call has signed the key, the position must also be at or after each read size that it has signed. Once it has signed, every other failure is an unknown outcome.
-
-### I6. The origin and the leader
-
-- The origin refuses a submission that a committed block lists, or that I3 skips on the committed state when its batch is discarded. It refuses the successors with it.
-- It charges the member for that submission alone. When it discards a batch, it also refuses that member's other submissions in it. It batches those of other members again without a charge.
-- For the leader, a successor of a submission that I3 has skipped has no gap. It remembers the resulting heads of such submissions, in a bounded set per view. That set affects no validity.
-- Skips count toward a useless batch, as today.
+A table per chunk of recent keys would keep every probe in the cache, since read sizes are usually recent. It was rejected by counting: a batch of 16,384 keys with an old read size would take 700,000 probes at 43 segments.
 
 ## Why a key commits at most once
 
@@ -95,10 +54,19 @@ and in 64,257 with five leaves and two epoch changes or unproved tails. In those
 
 Two more are safe and break another property: expiry by the committed tip splits the voters, and a single watermark lets one member expire another's submissions.
 
-The model assumes I4, and has no streams, no batches and no verdicts of the client. I4 to I6 rest on the arguments here, and need the simulator.
+That model assumes I4, and has no streams, no batches and no verdicts of the client. [A second one](../crates/model/src/skip_lists.rs) has I4 alone: one block of a faulty leader among four nodes, which may commit by votes, as a base or through a plan.
+No wrong list commits in its 944 states. Each of four mutations commits one: a check among the rules for votes, following the list without a window, exempting a reported block, and a plan that follows the list.
+It does not model a plan without a window, which is among the limits below.
 
 Two versions of the model were wrong. In the first, the honest node always covered the epoch's start, and the mutation of I2.3 was harmless. So I2.3 matters only for an index that lags, which I1 allows.
 That version also let one submission be appended twice, which streams prevent, and so gave a false trace for the epoch's number.
+
+## The simulator
+
+`run_seeds --keys` runs the production queue and writer, three per member, with generations of 1 to 16 keys. Lookups lag, stall and lie, leaders omit skips, and any host replays old keyed submissions.
+SIMULATOR_RESULTS
+
+A property test also compares the tables with a scan of the whole chain, under forks, refused batches and restarts. The simulator has no key index and no retention period.
 
 ## Attacks
 
@@ -118,7 +86,7 @@ The draft had a first-in-first-out window with each member's last evicted positi
 | Honest nodes disagree at midnight on whether an old use counts, after the writer has signed | **A false `key_conflict`**: that use is below the read size, so the submission can still commit | I5: the position's bound |
 | An ordinary conflict of a submission with successors | **Every member at that origin waits.** The head stays, so each successor has a gap, and the leader holds the origin's queue for `get_gap_timeout`, at least 4 ms. At a few hundred conflicts a second it never moves freely | I6: no gap |
 | A worker redelivers the keys of a bulk request one by one, while a gateway retries the whole | **Starvation**, even without newer keys: each round loses one key, so 1,000 keys take 50 s at 50 ms a round | I5: the submissions before the contested key commit, which is half of the rest on average, so about 10 rounds |
-| A member adds conflicting submissions of falling sizes to a batch, which becomes useless again and again | The others' submissions age by up to six commits, from 1 MiB to 200 B in quarters, and count against an honest leader | I6: one discard removes that member |
+| A member adds conflicting submissions of falling sizes to a batch, which becomes useless again and again | The others' submissions age by up to six commits, from 1 MiB to 200 B in quarters, and count against an honest leader | I6: one member cannot make a mixed batch useless, and one discard removes several |
 | A member has a numbered stream in the reserved range | A keyed writer takes its sequence numbers, and its own writer gets **false conflicts**. Reading a head's entry to tell them apart may need the archive | I2: the activation names a free range |
 | Short-lived writers draw streams from the whole range | 409,600 further heads at 400 members, which doubles the table | I5: the range starts at 16 |
 | A node deletes expired runs while the ledger's time is wrong, or a client's clock is behind | **A double commit**, if it answers from what remains | I1: it refuses |
@@ -204,41 +172,4 @@ These follow from I1. The structure itself needs measurements.
 - A node may delete a day only once both the ledger's time and its own clock have passed it. It stores the first day that it keeps, and refuses a lookup that needs an earlier one.
 - After a signed loss, a member is unaffected if its keyed streams have equal heads at both boundaries. The later boundary's heads may be false, so each must be confirmed by a later entry or by the node's own snapshot.
 
-## Cost
-
-| Thread | Per keyed entry | Estimate |
-|---|---|---|
-| Decoding | The envelope, one short hash, and the test for a repeated key | 0.1 to 0.2 µs |
-| Consensus, at validation | One probe of the current generation, and of the previous one only for a read size below the current one's start. A probe of, and an insertion into, one set of all uncommitted keys. Only a hit there searches the ancestors, of which there may be 16 | 1 cold and 2 warm accesses |
-| Consensus, at the commit | An insertion into the generation, a removal from that set, and 24 B appended to a chunk | 1 cold and 1 warm access |
-| Storage | 24 B written and hashed | Under 0.1 µs |
-
-With the [measured 140 to 220 ns](connections-budget.md) of a cold map and an assumed 30 ns for a warm one, the consensus thread spends **0.4 to 0.5 µs per key, or 6% to 8% at the peak**. `measure_batch` repeats the probes for the batches that it tests.
-A member without a key since the read size needs no probe. A submission without keys costs one branch and no byte, and a keyed one 40 B. The two tables take 100 MiB at 2^21 slots each. Allocate them on the first key, and reuse them: a rehash or a release would stall a vote.
-
-## Build plan
-
-**First, one commit by A, which the others start from.** It has the types and signatures, behind `FormatVersion::has_key_conflicts`. `LATEST` stays 2 until the last step.
-
-- `ReadVersion`, flagged by bit 31 of the entry count, with `Submission::read_version` and `key_digests`.
-- `Block::skipped_submissions`, and a parameter for it in `CommittedState::execute`.
-- `KeyWindow` in `CommittedState`: the bounds, each member's last key, and the records in shared immutable chunks of 4,096. A clone copies pointers, and another thread hashes each chunk once. It is optional, for a snapshot after a loss.
-- `KeyTable`: the hash tables, which only a replica and a recovery plan build from it.
-- The lookup's messages, with a digest, a size and an outcome per key. Two refusals: one for a key, and one for another epoch.
-
-Then four engineers work at once, on disjoint files. Paths are under `crates/`.
-
-| Who | Files, in order | Tests that must exist |
-|---|---|---|
-| A: the rules | `types/src/`: `submission.rs`, `batch.rs`, `block.rs`, `configuration.rs`, `format_version.rs` (I2). `execution/src/`: a new `key_window.rs`, `block_builder.rs`, whose `restore_head` must also undo keys, `execute.rs`, `committed.rs`, `validate.rs`. `consensus/src/`: `core/validation.rs` at `accept_block`, `core/chain.rs`, `proposer/`, `availability/mod.rs`, `output.rs`. `flow/src/ingress/`: `batcher.rs`, `pending.rs` (I6) | The tables against a scan of the chain, with forks and short generations. A base with an omitted skip is refused. A conflict delays no other member |
-| B: the state | `execution/src/`: `join_snapshot.rs`, `loss.rs`, and `replay/`, whose `forecast.rs` must follow the bitmap and collect keys. `storage/src/snapshot*`: the bounds, the members and the digests, with the records in one append-only file per generation, because a snapshot is written about twice a second of replay. `consensus/src/join/`, `node/src/start_mode.rs`, `recovery_files.rs`. `recovery/src/`: `report.rs`, `export.rs`, `rebuild*`. `audit/src/` | A restart, a lost `index/` and a join each give the same snapshot ID and the same verdict. A plan names a report with an omitted skip. An audit passes a signed loss |
-| C: the index | `storage/src/ledger/envelope_index/`, measured at three sizes first. `node/src/api/envelopes.rs`, with the old lookup until the activation. `health/`, and the checks of a wipe | A lookup refuses another epoch, a gap and a deleted day. Keys from before the activation count. No new key reads the archive |
-| D: the writer | `client/src/keyed/`: `lookup.rs`, `rounds.rs`, `pipeline.rs`, `repeats.rs`, which must read by position. `client/src/writer/`: `sealer.rs`, `chain.rs`, and `client/src/admission.rs`. Then each use of `KEYED_STREAM_ID` in `gateway/`, `cli/` and `bench/`. The sans-I/O part belongs in `flow/`, so that the simulator runs it | Each attack above on a verdict, with lying nodes. A bulk request against a worker that redelivers it. An epoch change and the activation in mid-flight |
-
-Last, in this order:
-
-1. A adds keyed writers, a forged bitmap and a check for duplicate keys to `simulator/` and `testkit/`, with short generations. So the generation's length must be a parameter of test ledgers.
-2. B extends the independent verifier and the history checks in `conformance/`, and the format's reference.
-3. C makes the activation choose the highest 1,024 stream IDs that no member uses, apart from 4294967295. While version 2 lasts, upgraded nodes admit no new numbered stream among the top 1,024, so the choice stays free.
-   If operators must choose a lower range, a stream that is started there before the activation commits is not protected.
-4. `LATEST` becomes 3. The upgrade steps name the stream IDs. D measures 1, 2 and 10 writers, half of all keys sent twice, and entries without keys.
+COST
