@@ -318,7 +318,7 @@ fn faulty_peers_neither_change_nor_block_the_history() {
         commits.iter().flat_map(|it| &it.blocks).map(|block| block.full_block.clone()).collect()
     };
     let (target, expected) =
-        (ledger.builder.state.compute_snapshot_id(), list_blocks(&ledger.commits));
+        (ledger.builder.state.compute_history_id(), list_blocks(&ledger.commits));
     assert_eq!(list_blocks(&fetch_history(&ledger, target, |_| false).unwrap()), expected);
     for tamper in tamperings {
         // A `max_height` of 1 leaves its uncommitted blocks to the next peer.
@@ -338,8 +338,8 @@ fn the_history_confirms_a_true_snapshot_and_exposes_a_false_one() {
     let ledger = TestLedger::new(9);
     for commit_count in [5, 11, 16] {
         let snapshot = ledger.build_recorder(commit_count).take_snapshots().pop().unwrap();
-        assert!(fetch_history(&ledger, snapshot.state().compute_snapshot_id(), |_| true).is_ok());
-        let forged = forge_snapshot(&snapshot).state().compute_snapshot_id();
+        assert!(fetch_history(&ledger, snapshot.state().compute_history_id(), |_| true).is_ok());
+        let forged = forge_snapshot(&snapshot).state().compute_history_id();
         assert_eq!(
             fetch_history(&ledger, forged, |_| true).err(),
             Some(FalseSnapshotError(forged))

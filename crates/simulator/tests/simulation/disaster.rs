@@ -79,8 +79,11 @@ fn survivors_that_have_missed_a_change_do_not_prove_that_its_epoch_is_empty()
     let leader = usize::from(simulation.get_status(0).leader_id.0);
     let survivors = [1, 2].map(|offset| (leader + offset) % 5);
     simulation.set_packet_filter(move |_, recipient, packet| {
-        let is_block = matches!(packet.find_message(), None | Some(Message::Proposal { .. }));
-        is_block || !survivors.contains(&recipient)
+        let is_needed_for_vote = matches!(
+            packet.find_message(),
+            None | Some(Message::Proposal { .. } | Message::Echoes(_))
+        );
+        is_needed_for_vote || !survivors.contains(&recipient)
     });
     simulation.submit_change(Change::Remove, survivors[0]);
     simulation.run_for(Duration::from_secs(4))?;
