@@ -64,7 +64,7 @@ That version also let one submission be appended twice, which streams prevent, a
 ## The simulator
 
 `run_seeds --keys` runs the production queue and writer, three per member, with generations of 1 to 16 keys. Lookups lag, stall and lie, leaders omit skips, and any host replays old keyed submissions.
-SIMULATOR_RESULTS
+The first 1,950 seeds at 4 and 7 nodes, with joins, reconfigurations and disasters, found no defect. Two tests show that the checker finds a duplicate key: one empties the window at a restart, and one states a size beyond the search.
 
 A property test also compares the tables with a scan of the whole chain, under forks, refused batches and restarts. The simulator has no key index and no retention period.
 
@@ -172,4 +172,6 @@ These follow from I1. The structure itself needs measurements.
 - A node may delete a day only once both the ledger's time and its own clock have passed it. It stores the first day that it keeps, and refuses a lookup that needs an earlier one.
 - After a signed loss, a member is unaffected if its keyed streams have equal heads at both boundaries. The later boundary's heads may be false, so each must be confirmed by a later entry or by the node's own snapshot.
 
-COST
+## Cost
+
+A submission without keys costs no byte, and a keyed one 40 B. A block of version 3 has 4 B more. [`measure_keys`](../crates/execution/examples/measure_keys.rs) times the consensus thread.
