@@ -14,8 +14,11 @@ pub const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
 /// The generator's CPU time for an entry, a read and each further leaf of a read.
 /// They only size and balance the threads.
 const ENTRY_COST_S: f64 = 5e-6;
-/// An entry with an idempotency key also has a task, and a share of a lookup.
-const KEYED_ENTRY_COST_S: f64 = 20e-6;
+/// An entry with an idempotency key also has a future, and a share of a lookup.
+const KEYED_ENTRY_COST_S: f64 = 10e-6;
+const LOOKUP_COST_S: f64 = 80e-6;
+/// Of one connection in a busy cluster, whose nodes suggest long groups.
+const MAX_LOOKUP_RATE: f64 = 50.0;
 const READ_COST_S: f64 = 50e-6;
 const LEAF_COST_S: f64 = 0.4e-6;
 /// Each goes alone on a connection that has been idle, and the first ones need a TLS handshake.
@@ -75,7 +78,9 @@ pub fn estimate_cost(workload: &Workload, connection: &ConnectionPlan) -> f64 {
     let random_request_rate = REQUESTS_PER_RANDOM_READ * reads.random_read_rate
         / f64::from(workload.get_connection_count());
     let is_keyed = workload.envelopes.idempotency_key;
-    rate * if is_keyed { KEYED_ENTRY_COST_S } else { ENTRY_COST_S }
+    let keyed_cost = rate * KEYED_ENTRY_COST_S + rate.min(MAX_LOOKUP_RATE) * LOOKUP_COST_S;
+    let append_cost = if is_keyed { keyed_cost } else { rate * ENTRY_COST_S };
+    append_cost
         + own_read_rate * READ_COST_S
         + random_request_rate * (RANDOM_REQUEST_COST_S + reads.range_length as f64 * LEAF_COST_S)
 }

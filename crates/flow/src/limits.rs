@@ -34,6 +34,8 @@ pub const MAX_READS_PER_PEER: usize = 2 * MAX_PAGE_REQUESTS_PER_PEER;
 
 /// How long a node may wait for a size that the client knows to be committed.
 pub const CATCH_UP_WAIT: Duration = Duration::from_millis(200);
+/// The delay before keys without a verdict are looked up again.
+pub const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a node may wait for a size that may not be committed yet.
 pub const LONG_POLL_WAIT: Duration = Duration::from_secs(1);
 /// The limit for a writer's request that no entry waits for, such as a duplicate.

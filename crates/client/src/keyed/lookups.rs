@@ -6,10 +6,12 @@ use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use nuvale_api::{encode_hashes, proto};
-use nuvale_flow::limits::CATCH_UP_WAIT;
+use nuvale_flow::limits::{CATCH_UP_WAIT, LOOKUP_RETRY_DELAY};
 use nuvale_flow::{KeyAnswer, KeyTally, KeyVerdict, LookupKind, get_min_read_size};
 use nuvale_types::envelope::{KeyDigest, MAX_LOOKUP_KEYS};
 use nuvale_types::{Committee, Position};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
 
 use super::shared::SharedQueue;
 use crate::admission::AdmissionVerdict;
@@ -90,22 +92,32 @@ impl Client {
         let (min_size, mut verdicts) = (Box::pin(self.confirm_ledger_size()).await?, Vec::new());
         for digests in digests.chunks(MAX_LOOKUP_KEYS) {
             let key_indexes = 0..digests.len() as u32;
-            let is_finished =
-                |tally: &KeyTally| key_indexes.clone().all(|it| tally.find_verdict(it).is_some());
-            let mut stated_error = parking_lot::Mutex::new(None);
-            let record_failure = |error| *stated_error.lock() = Some(error);
-            let result =
-                self.collect_key_answers(digests, min_size, is_finished, record_failure).await;
-            let tally = result.map_err(|error| match error {
-                Error::NoAgreement => stated_error.get_mut().take().unwrap_or(error),
-                error => error,
-            })?;
+            let tally = self.decide_keys(digests, min_size).await?;
             let is_used =
                 |index| matches!(tally.find_verdict(index), Some(KeyVerdict::Used { .. }));
             verdicts
                 .extend(key_indexes.map(|it| is_used(it).then_some(AdmissionVerdict::RepeatedKey)));
         }
         Ok(verdicts)
+    }
+
+    /// Repeats the lookup until each key has a verdict. A node cannot tell for some seconds after its start.
+    async fn decide_keys(&self, digests: &[KeyDigest], min_size: u64) -> Result<KeyTally, Error> {
+        let is_finished =
+            |tally: &KeyTally| (0..digests.len() as u32).all(|it| tally.find_verdict(it).is_some());
+        let stated_error = Mutex::new(Error::NoAgreement);
+        let repeat_lookup = async {
+            loop {
+                let record_failure = |error| *stated_error.lock() = error;
+                match self.collect_key_answers(digests, min_size, is_finished, record_failure).await
+                {
+                    Err(Error::NoAgreement) => sleep(LOOKUP_RETRY_DELAY).await,
+                    result => return result,
+                }
+            }
+        };
+        let result = timeout(self.0.options.timeout, repeat_lookup).await;
+        result.unwrap_or_else(|_| Err(stated_error.into_inner()))
     }
 
     /// Returns a size that includes every entry that was acknowledged before the call. The client then knows its epoch.

@@ -287,3 +287,21 @@ async fn a_writer_with_slow_commits_needs_no_turn_beside_a_busy_one() {
         () = append_slowly => assert_eq!(mock.lock_ledger().key_conflict_count, 0),
     }
 }
+
+#[tokio::test]
+async fn lookups_wait_for_nodes_that_are_loading_their_indexes() {
+    let mock = start_mock(4).await;
+    commit_keys(&mock, 0..1);
+    mock.set_all_behaviors(&Behavior::LackKeyIndex);
+    let (client, writer) = (build_client(&mock, LONG_TIMEOUT), open_writer(&mock).await);
+    let load_indexes = async {
+        // Each of the two asks every node more than once.
+        while mock.count_key_lookups() < 40 {
+            sleep(Duration::from_millis(5)).await;
+        }
+        mock.set_all_behaviors(&Behavior::Honest);
+    };
+    let search = client.find_committed_keys(["0", "1"].map(String::from));
+    let (is_committed, (), ()) = tokio::join!(search, repeat_keys(&writer, 0..1), load_indexes);
+    assert_eq!(is_committed.unwrap(), [true, false]);
+}

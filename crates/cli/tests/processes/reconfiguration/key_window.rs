@@ -67,7 +67,7 @@ async fn keys_commit_after_a_signed_loss_and_the_loss_of_all_indexes() {
     let mut cluster = recover_with_lost_history().await;
     append_keys(&cluster, "first").await;
     restart_without_indexes(&mut cluster).await;
-    let append = cluster.invoke_as_member(2, "append --timeout 60s --idempotency-key replayed -");
+    let append = cluster.invoke_as_member(1, "append --timeout 60s --idempotency-key replayed -");
     append.with_input("entry").read_json().await;
 }
 

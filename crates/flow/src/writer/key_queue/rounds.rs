@@ -12,6 +12,7 @@ use rand::seq::SliceRandom;
 use super::tally::{KeyTally, KeyVerdict};
 use super::{KeyAction, KeyError, KeyQueue, KeyUse, LookupKind, Stage};
 use crate::Timestamp;
+use crate::limits::LOOKUP_RETRY_DELAY;
 use crate::writer::entry::QueuedEntry;
 
 /// A lookup of this many keys fits into a frame, and nodes answer it without a change of thread.
@@ -21,8 +22,6 @@ const MAX_ORDERED_ROUNDS: usize = 8;
 /// No round starts while the writer has this much, because a read version expires while its entry waits.
 const MAX_APPENDING_KEYS: usize = (1 << 16) - MAX_ORDERED_ROUNDS * MAX_ROUND_KEYS;
 const MAX_APPENDING_BYTES: usize = 4 << 20;
-/// The delay before keys without a verdict are looked up again.
-const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A conflict skips a whole submission and its successors. So the entries of one retry are divided into this many
 /// submissions for each conflict that they have had, and those before the contested key commit.
 const SUBMISSIONS_PER_CONFLICT: usize = 4;
@@ -203,7 +202,7 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
     pub fn handle_lookup_end(&mut self, lookup_id: u64, is_permanent: bool, now: Timestamp) {
         let Some((mut round, index)) = self.rounds.take_round(lookup_id) else { return };
         if self.rounds.undecided.is_empty() {
-            self.rounds.retry_time = now + RETRY_DELAY;
+            self.rounds.retry_time = now + LOOKUP_RETRY_DELAY;
         }
         for request_id in round.request_ids.drain(..).flatten() {
             match self.requests.get(&request_id) {
