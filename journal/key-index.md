@@ -83,6 +83,7 @@ Reading follows the ledger's time alone, or one node with a clock of 1970 would 
 
 ## Open
 
+- The rules on time and on signed losses decide what a node reports as absent, which the model of I1 assumes. They have tests and a review by reading, and no model.
 - If most nodes' clocks go back by months, they read those months' keys into memory until the correction.
 - The runs of recipients and references still grow by 16.5 B per entry. In the archive, a search by reference would take a request for each of over a thousand runs, and counts would need the archive.
 - No run measured the index under a real load with billions of keys.
