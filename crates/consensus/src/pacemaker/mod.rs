@@ -80,7 +80,8 @@ pub(crate) struct Pacemaker {
     excluded_leaders: BTreeSet<NodeId>,
     suspensions: Suspensions,
     view_entered_at: Timestamp,
-    /// How many views have ended since one lasted for `STABLE_VIEW_DURATION`.
+    /// How many views have ended since one lasted for `STABLE_VIEW_DURATION`. Those too short for a slow
+    /// leader's handover do not count, because every start of a cluster has several.
     recent_view_count: u32,
     is_shutting_down: bool,
     /// When this node last gave up a view because it was rejoining or behind.
@@ -155,8 +156,9 @@ impl Pacemaker {
             self.suspensions.record_failure(leader_id, self.config.quorums().max_faulty, now);
         }
         let was_stable = now >= self.view_entered_at + STABLE_VIEW_DURATION;
+        let has_lasted = now >= self.view_entered_at + SLOW_HANDOVER_BACKOFF.get_delay(0);
         self.recent_view_count =
-            if was_stable { 0 } else { self.recent_view_count.saturating_add(1) };
+            if was_stable { 0 } else { self.recent_view_count.saturating_add(has_lasted.into()) };
         self.view_entered_at = now;
         (self.view, self.watchdog) = (view, Watchdog::new(&self.config, now));
     }

@@ -6,5 +6,6 @@ mod large_clusters;
 mod outages;
 mod profiles;
 mod search;
+mod slow_machines;
 mod traffic;
 mod withheld_batches;
