@@ -90,6 +90,6 @@ I listed every message, write and reply that took over 35 ms, merged them into e
 
 Wrong guesses:
 
-- **The ledger's periodic work.** In the two runs, in which each node wrote 12 GB, the index took over 35 ms three times, and a reply never. Seven episodes of a slow log on a machine without a pause
+- **The ledger's periodic work.** In the two runs, with 20 GB per node and so dozens of new segments, snapshots and flushes, the index took over 35 ms three times, and a reply never. Seven episodes of a slow log on a machine without a pause
   hit one node at a time, at no common period or size, and none made a slow quarter second: an origin answers without its own write.
 - **The ledger's TCP connections.** A node retransmitted 3 of its 111,000 segments a second. The congestion windows had 34 to 70 segments of 60 kB, with at most 5 in flight.

@@ -80,8 +80,7 @@ pub(crate) struct Pacemaker {
     excluded_leaders: BTreeSet<NodeId>,
     suspensions: Suspensions,
     view_entered_at: Timestamp,
-    /// How many views have ended since one lasted for `STABLE_VIEW_DURATION`. Those too short for a slow
-    /// leader's handover do not count, because every start of a cluster has several.
+    /// How many views have ended since one lasted for `STABLE_VIEW_DURATION`.
     recent_view_count: u32,
     is_shutting_down: bool,
     /// When this node last gave up a view because it was rejoining or behind.
@@ -156,9 +155,8 @@ impl Pacemaker {
             self.suspensions.record_failure(leader_id, self.config.quorums().max_faulty, now);
         }
         let was_stable = now >= self.view_entered_at + STABLE_VIEW_DURATION;
-        let has_lasted = now >= self.view_entered_at + SLOW_HANDOVER_BACKOFF.get_delay(0);
         self.recent_view_count =
-            if was_stable { 0 } else { self.recent_view_count.saturating_add(has_lasted.into()) };
+            if was_stable { 0 } else { self.recent_view_count.saturating_add(1) };
         self.view_entered_at = now;
         (self.view, self.watchdog) = (view, Watchdog::new(&self.config, now));
     }

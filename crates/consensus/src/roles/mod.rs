@@ -154,10 +154,7 @@ impl RoleTracker {
 
     /// Whether this node leads, and is much slower than most nodes.
     pub fn is_leader_slow(&self) -> bool {
-        let successor_id = self.config.committee.get_leader(self.view.next());
         self.assigner.as_ref().is_some_and(RoleAssigner::is_leader_slow)
-            || self.config.is_leader_of(self.view)
-                && self.slow_nodes.is_slower_than(self.config.node_id, successor_id)
     }
 
     pub fn record_echo(&mut self, echo: Vote, now: Timestamp) {

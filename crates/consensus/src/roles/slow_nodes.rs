@@ -1,5 +1,5 @@
-//! Finds the nodes of a small cluster that should neither lead nor have writers, from the vote latencies in
-//! the acknowledgements of this node's batches. See `journal/starved-machines.md`.
+//! Finds the nodes of a small cluster that should have no writers, from the vote latencies in the
+//! acknowledgements of this node's batches. See `journal/starved-machines.md`.
 //!
 //! A starved machine takes several times as long as the others for the writes of a vote. The reference has
 //! the rank of a majority, so false reports can make only a minority slow.
@@ -49,16 +49,6 @@ impl SlowNodes {
     pub fn record_report(&mut self, node_id: NodeId, vote_latency: Duration, now: Timestamp) {
         let node = self.nodes.entry(node_id).or_default();
         (node.report, node.reported_at) = (Some(vote_latency), now);
-    }
-
-    /// Whether `node_id` is slow, and has been far slower than `other_id` in every recent period. The
-    /// median would not do: when all nodes slow down, this node's own latency rises before the reports.
-    pub fn is_slower_than(&self, node_id: NodeId, other_id: NodeId) -> bool {
-        let other = self.nodes.get(&other_id).filter(|other| !other.is_slow);
-        let limit = other.and_then(NodeLatency::find_median).map(|it| it * SLOW_PERCENT / 100);
-        (self.nodes.get(&node_id).zip(limit)).is_some_and(|(node, limit)| {
-            node.is_slow && node.reports.iter().all(|report| *report > limit + MARGIN)
-        })
     }
 
     /// Returns the slow nodes at the end of each period.

@@ -6,6 +6,5 @@ mod large_clusters;
 mod outages;
 mod profiles;
 mod search;
-mod slow_machines;
 mod traffic;
 mod withheld_batches;
