@@ -53,13 +53,3 @@ pub struct CallId(pub u64);
 
 /// The generator is named, so that a seed means the same on every platform.
 type Random = rand::rngs::Xoshiro256PlusPlus;
-
-/// `X=s` gives each second of the wall clock one of three variants of the early fetch.
-pub fn is_experiment_on(index: u8) -> bool {
-    static TEXT: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default());
-    if index != 1 && TEXT.contains('s') {
-        let level = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() % 3;
-        return level > u64::from(index / 4);
-    }
-    TEXT.contains((b'0' + index) as char)
-}

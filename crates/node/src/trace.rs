@@ -48,7 +48,6 @@ fn trace_message(steps: [&'static str; 4], message: &Message, value: u64) {
         Message::Echoes(echoes) => (echo_step, echoes.last().map(|it| it.block.height)),
         Message::Votes(votes) => (vote_step, votes.last().map(|it| it.block.height)),
         Message::Lock(lock) => (lock_step, Some(lock.block.height)),
-        Message::FetchBatches(digests) => return trace_event(if proposal_step == "proposal_sent" { "fetch_sent" } else { "fetch_received" }, digests.len() as u64, value),
         _ => return,
     };
     height.into_iter().for_each(|height| trace_event(step, height.0, value));

@@ -16,8 +16,6 @@ const BYTES_PER_DUPLICATE_BYTE: usize = 32;
 /// Enough for the batches that slow relays hold while their origins leave them.
 const FREE_DEBT_BYTES: usize = 256 << 10;
 const MAX_DEBT_BYTES: usize = 1 << 20;
-/// Covers one connection for a quarter of a second at the peak.
-const MAX_CREDIT_BYTES: usize = 8 << 20;
 const MAX_TRACKED_DIGESTS: usize = 256;
 
 #[derive(Clone, Copy, Debug)]
@@ -32,8 +30,6 @@ pub(crate) struct DuplicateTracker {
     /// Newest first.
     requested: VecDeque<RequestedBatch>,
     debt_bytes: usize,
-    /// What new batches have earned beyond the debt.
-    credit_bytes: usize,
 }
 
 impl DuplicateTracker {
@@ -50,19 +46,12 @@ impl DuplicateTracker {
         let requested = self.requested.iter_mut().find(|it| it.digest == digest);
         if !is_duplicate {
             self.debt_bytes = self.debt_bytes.saturating_sub(bytes / BYTES_PER_DUPLICATE_BYTE);
-            self.credit_bytes =
-                (self.credit_bytes + bytes / BYTES_PER_DUPLICATE_BYTE).min(MAX_CREDIT_BYTES);
         } else if requested.is_some() {
             self.debt_bytes = (self.debt_bytes + bytes).min(MAX_DEBT_BYTES);
-            self.credit_bytes = self.credit_bytes.saturating_sub(bytes);
         }
         if let Some(requested) = requested {
             requested.only_copy = (!is_duplicate).then_some((now, batch.header().origin));
         }
-    }
-
-    pub fn has_credit(&self) -> bool {
-        self.credit_bytes > MAX_CREDIT_BYTES / 8
     }
 
     pub fn is_debt_exceeded(&self) -> bool {

@@ -8,7 +8,7 @@ use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Block, BlockId, Digest, NodeId};
 
 use super::batch_requests::{BatchRequests, RESPONSE_DELAY};
-use super::{Availability, Demand, Pool, Source};
+use super::{Demand, Pool};
 use crate::core::{BlockKey, Chain, get_key, get_ref_key};
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
@@ -188,37 +188,6 @@ impl Fetcher {
             .map(|(goal, holder)| (goal, Some(holder)))
             .chain(last_vote.map(|vote| (get_key(vote), None)))
             .collect()
-    }
-}
-
-impl Availability {
-    /// Bypasses one slow connection. More than `max_faulty` nodes have voted for `block`, `voter_id` last.
-    pub fn fetch_from_voter(
-        &mut self,
-        block: BlockId,
-        voter_id: NodeId,
-        chain: &Chain,
-        environment: &mut Environment,
-    ) {
-        let Self { config, pool, batch_requests: requests, .. } = self;
-        let Some(pending) = chain.find_pending(get_key(block)) else { return };
-        let has_own_batch = pool.iter_source(Source::from_origin(config.node_id)).next().is_some();
-        let has_delivered = (pending.block.batch_digests.iter())
-            .filter_map(|digest| pool.find_uncommitted(digest))
-            .any(|pooled| pooled.source == Source::from_origin(voter_id));
-        if config.settings.vote_routing == VoteRouting::All
-            && voter_id != config.committee.get_leader(block.view)
-            && has_own_batch
-            && has_delivered
-            && requests.duplicates.has_credit()
-            && nuvale_flow::is_experiment_on(0)
-        {
-            let batches = list_unrequested_batches(get_key(block), chain, pool, requests);
-            let digests = Vec::from_iter(batches.into_iter().map(|(digest, _)| digest));
-            if !digests.is_empty() {
-                requests.send_request(voter_id, digests, RESPONSE_DELAY, environment);
-            }
-        }
     }
 }
 

@@ -37,12 +37,8 @@ impl Core {
 
     /// Whether this node lacks `block`, although an honest voter has logged it.
     pub fn is_missing_voted_block(&self, block: BlockId) -> bool {
-        self.chain.find_block(get_key(block)).is_none() && self.has_honest_vote(block)
-    }
-
-    pub fn has_honest_vote(&self, block: BlockId) -> bool {
-        self.votes.count_votes(block) > self.config.quorums().max_faulty
-            || nuvale_flow::is_experiment_on(4) && self.chain.find_block(get_key(block)).is_some()
+        self.chain.find_block(get_key(block)).is_none()
+            && self.votes.count_votes(block) > self.config.quorums().max_faulty
     }
 
     /// S4: attempts both commit paths with the votes that `block` has.

@@ -197,9 +197,6 @@ impl Replica {
                 self.count_votes(vote.block);
                 if self.core.is_missing_voted_block(vote.block) {
                     self.availability.record_voted_block(vote.block, sender);
-                } else if self.core.has_honest_vote(vote.block) {
-                    let (chain, environment) = (self.core.chain(), &mut self.environment);
-                    self.availability.fetch_from_voter(vote.block, sender, chain, environment);
                 }
             }
         }
