@@ -144,10 +144,11 @@ class RunTraces:
     def get_lock_time(self, node_id: int, height: int) -> float:
         """The leader's proposal is one echo of the quorum. Raises `LookupError` without a lock."""
         node = self.nodes[node_id]
-        # Above 12 nodes, a collector receives the echoes and sends their lock.
-        if node.events["lock_sent"].get(height):
-            return node.get_event("lock_sent", height)[0]
-        if node.events["lock_received"]:
+        # Above 12 nodes, a collector receives the echoes and sends their lock. A smaller cluster's
+        # leader only repeats single locks.
+        if len(self.nodes) > 12:
+            if node.events["lock_sent"].get(height):
+                return node.get_event("lock_sent", height)[0]
             return node.get_covering_time("lock_received", height)
         quorum_size = len(self.nodes) - (len(self.nodes) - 1) // 3
         echoes = node.list_arrivals("echo", height, node_id)

@@ -93,3 +93,28 @@ Wrong guesses:
 - **The ledger's periodic work.** In the two runs, with 20 GB per node and so dozens of new segments, snapshots and flushes, the index took over 35 ms three times, and a reply never. Seven episodes of a slow log on a machine without a pause
   hit one node at a time, at no common period or size, and none made a slow quarter second: an origin answers without its own write.
 - **The ledger's TCP connections.** A node retransmitted 3 of its 111,000 segments a second. The congestion windows had 34 to 70 segments of 60 kB, with at most 5 in flight.
+
+## What I tried against those causes
+
+The group interval has its own entry. For the others, two clusters of 13 machines ran side by side. A ratio is the geometric mean over alternating pairs, with its standard error, for each cluster. **None of these changes was kept.**
+
+| Change, alone | Method | p50 | p99 |
+|---|---|---|---|
+| An origin fetches a missing batch once `f + 1` nodes have voted for its block | Three pairs of 24 s | 1.02 ± 0.25, 1.20 ± 0.21 | 1.03 ± 0.33, 1.44 ± 0.22 |
+| | 54 turns of 1 s each, on other machines | 1.01, 1.00 | 1.00 ± 0.05, 1.03 ± 0.05 |
+| The same at the first vote | Three pairs of 24 s | 1.14 ± 0.16, 1.14 ± 0.15 | 1.26 ± 0.20, 1.28 ± 0.22 |
+| | 55 turns of 1 s each | 0.99, 1.00 | 1.02 ± 0.06, 1.00 ± 0.06 |
+| No hedge or move below 250 ms | Three pairs of 24 s | 1.16 ± 0.24, 0.98 ± 0.13 | 1.26 ± 0.46, **1.71 ± 0.18** |
+| A starved node sheds a third of its writers per period, not 16 | Two pairs of 10 s, with a follower that signals stop for 4 of every 9 ms on average | 0.89 ± 0.04, 1.35 ± 0.31 | 1.11 ± 0.10, 1.23 ± 0.54 |
+| A starved leader hands over | Two pairs of 10 s, with a leader that is stopped in that way | 0.86 ± 0.05, 0.83 ± 0.04 | 1.05 ± 0.14, 0.81 |
+| | Three pairs of 12 s, on slower machines | 1.11 ± 0.15, 0.97 ± 0.11 | 1.32 ± 0.33, 1.11 ± 0.22 |
+
+- **Whole runs cannot resolve less than about 25%.** One program's p50 ranged from 30 to 50 ms within seven minutes on the same machines. Only turns within a run reach 5%.
+- **The fetch** (the commit "Fetch an origin's late batches from a voter, in turns") needs no timer, which had been [the earlier attempt's](starved-machines.md#one-slow-connection) weakness. It asks a voter whose own batch for that block has arrived,
+  so that link is known to work, and it spends a 32nd of the received bytes at most. It raised the fetched batches from 6 a second to between 33 and 70. The share of appends whose origin waited over 25 ms to validate fell from 0.28% to 0.09% in one cluster, and rose from 0.96% to 1.52% in the other.
+  The slow link also delays votes, and the appends behind it are only a part of the slowest 1%.
+- **Hedges and moves help.** I had suspected that a move which begins 100 ms into a stall of 200 ms only adds handshakes.
+- **Faster shedding** doubled the p99 of the three seconds before the fault in all four pairs. I guess that a node which is slow for a moment then moves hundreds of writers.
+- **The handover** used the large clusters' rule with the signal of shedding. It gained when the next node in turn was healthy, but starved machines often came in a row, and one run had four changes. Two timed simulations failed too:
+  when all disks slow down, a leader's own latency rises before its peers' reports do, and in an overload the view passed through the three slowest machines.
+  The commit "Let the slow leader of a small cluster hand over" therefore requires a successor that was much faster in five periods, and passes both. Skipping slow successors instead would let false reports pass over honest leaders.
