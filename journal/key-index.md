@@ -68,22 +68,38 @@ What remains is two dependent misses of memory, about 450 ns for a single key. I
 
 ## Time
 
-A day starts at the first block of that day or a later one. With the index in memory, one block whose time was a year ahead would have kept a year of keys, 0.6 GB more each day.
-So a block is ignored once blocks of eight different earlier days follow it. The span of their times would not do, because two wrong clocks can produce any span.
+A day starts at the first block of that day or a later one, and no block is ignored. So a key counts if any block up to its own has a time within the client's period, whatever follows.
+The cost: one block whose time is a year ahead keeps a year of keys, 0.6 GB more each day at the peak.
 
-Deletion needs the ledger's time and the node's clock, and leaves an ordinary gap. So no marker of deleted days is needed, and if both were wrong, the node reads the keys again after the correction.
-Reading follows the ledger's time alone, or one node with a clock of 1970 would index ten years.
+| Against that cost | Result |
+|---|---|
+| Ignore a block once later blocks with earlier times span 8 days | Two wrong clocks can produce any span |
+| Ignore it once blocks of eight different earlier days follow | Built first. Clocks that showed eight past days within 20 s [expired every live key](bugs/bug-backward-clocks-expired-live-keys.md) |
+| The same, but only if its time is after the client's | The keys in that block, and those in the past blocks after it, still expire within seconds |
+| **Ignore no block** | Chosen. Eight true days and eight wrong ones leave the same ledger, so every such rule can commit a key twice |
+
+Deletion leaves an ordinary gap, so no marker of deleted days is needed. It takes the ledger's time, the median of the clocks and the node's own clock. Reading and the health use the earlier of the first two.
+
+| Which days a node reads again | Result |
+|---|---|
+| By the ledger's time alone | Built first, on the wrong guess that this time follows a correction at once. It takes a commit, and a closed time [holds it for days](bugs/bug-corrected-clocks-left-keys-deleted.md) |
+| Also by the node's own clock | One node with a clock of 1970 would index ten years. A limit in days would fail for a larger jump |
+| Also by the times in lookups | One client would do the same to all nodes |
+| **Also by the median of the voters' clocks** | Chosen. `f` clocks cannot move it, and it follows a correction within seconds |
 
 | Against nodes whose clocks are days behind | Result |
 |---|---|
 | Count only the days that have a block | Deterministic, and refuses nobody. But an idle ledger then keeps its keys, and a rebuild waits for a history that has expired by the calendar |
 | The writer signs its time | Entries do not have it, and a member could keep its keys forever |
 | A node remembers that a client was ahead | Only some nodes see that lookup, and any `f + 1` absences suffice |
-| **Refuse a client that is over a day ahead** | Chosen. Nobody can tell who is wrong, so it also stops a client whose own clock is |
+| **Refuse a client that is over a day ahead** | Chosen. Nobody can tell who is wrong, so it also stops a client whose own clock is. The node compares with the ledger's time and the median, [not with its own clock](bugs/bug-correct-minority-admitted-misdated-keys.md) |
+| The same, by the times of dated blocks alone | Not built. It would also cover clocks that go back after the lookup, but a new or long stopped ledger would refuse keys until another commit has a final time |
 
 ## Open
 
 - The rules on time and on signed losses decide what a node reports as absent, which the model of I1 assumes. They have tests and a review by reading, and no model.
+- A key expires early if no block up to its own has a time of the last 7 days. That takes a new or long stopped ledger, and most clocks going back between the lookup and the commit.
+- While most clocks are days ahead, a client with the right time gets *unknown* for deleted days, and the health does not count them. No node can tell that client from a wrong one.
 - If most nodes' clocks go back by months, they read those months' keys into memory until the correction.
 - The runs of recipients and references still grow by 16.5 B per entry. In the archive, a search by reference would take a request for each of over a thousand runs, and counts would need the archive.
 - No run measured the index under a real load with billions of keys.

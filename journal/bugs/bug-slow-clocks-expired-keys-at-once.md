@@ -6,7 +6,7 @@
 
 **Cause:** A key's age counts from its block's time. Afterward, the ledger cannot be told from one that was idle for those days.
 
-**Fix:** A node refuses a lookup if the client's clock is over a day ahead of both its own and the ledger's time, so no key gets such a block. [Other options](../key-index.md#time).
+**Fix:** A node refuses a lookup if the client's clock is over a day ahead of both [the median of the clocks](bug-correct-minority-admitted-misdated-keys.md) and the ledger's time, so no key gets such a block. [Other options](../key-index.md#time).
 
 **Cost:** A client whose own clock is over a day ahead cannot append keys. One of 0.8.0 sends no time, and a client that is as wrong as the nodes is not protected.
 

@@ -1,11 +1,13 @@
 //! Keyed appends on nodes whose key index lacks part of the ledger.
 
 use std::fs;
+use std::time::UNIX_EPOCH;
 
-use nuvale_types::NodeId;
+use nuvale_types::{BlockTime, NodeId};
 
 use crate::reconfiguration::lost_history::recover_with_lost_history;
 use crate::support::{TestCluster, wait_until};
+use crate::system_faults::prepare_fault;
 use crate::wipe::invoke_wipe;
 
 /// As member 1. Returns false if the append times out.
@@ -22,6 +24,40 @@ async fn a_member_without_lost_entries_appends_keys_after_a_signed_loss() {
     let cluster = recover_with_lost_history().await;
     cluster.append_lines(1, "numbered").await;
     assert!(commits_key(&cluster, "new", "60s").await);
+}
+
+/// The closed time keeps the ledger's time 29 days ahead after the clocks are corrected.
+#[tokio::test]
+async fn keyed_appends_resume_after_wrong_clocks_have_deleted_the_keys_and_closed_a_time() {
+    let mut cluster = TestCluster::create(4).await;
+    let clock_file = prepare_fault(&mut cluster, "TEST_CLOCK_FILE");
+    cluster.start_and_wait().await;
+    let wait_for_key_count = async |expected_count: f64| {
+        for node_id in (0..4).map(NodeId) {
+            wait_until("the runs have the expected keys", async || {
+                cluster.read_metric(node_id, "nuvale_key_index_keys").await == expected_count
+            })
+            .await;
+        }
+    };
+    let append_key = async || {
+        let append = cluster.invoke_as_member(1, "append --timeout 60s --idempotency-key first -");
+        append.with_input("payment").read_json().await[0]["position"].clone()
+    };
+    assert_eq!(append_key().await, 0);
+    cluster.invoke_as_auditor("export --timeout 60s").read_json().await;
+    wait_for_key_count(1.0).await;
+
+    fs::write(&clock_file, "").unwrap();
+    let time_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 29 * 86_400_000;
+    let cutoff = format!("cutoff {} --timeout 60s", BlockTime::from_timestamp_ms(time_ms));
+    cluster.invoke_as_auditor(&cutoff).with_variables(&cluster.node_variables).read_json().await;
+    cluster.append_lines(0, "ahead").await;
+    wait_for_key_count(0.0).await;
+
+    fs::remove_file(&clock_file).unwrap();
+    assert_eq!(append_key().await, 0);
+    assert!(commits_key(&cluster, "second", "60s").await);
 }
 
 /// A file at the index's path holds two nodes in the state that follows a wipe, until the rebuild ends.

@@ -17,24 +17,29 @@ const MAX_APPEND_LOOKUP_KEYS: usize = 1024;
 /// What a response takes per key.
 const KEY_MATCH_BYTES: usize = 16;
 /// A key counts for one day longer than is promised.
-const MAX_CLIENT_CLOCK_LEAD: Duration = Duration::from_secs(24 * 3600);
+const MAX_CLIENT_CLOCK_LEAD_MS: u64 = 24 * 3600 * 1000;
 
 /// A key's age counts from its block's time. If that is too early, the key expires once the nodes' clocks are
-/// corrected, and only a client's clock can show that beforehand.
+/// corrected, and only a client's clock can show that beforehand. The node's own clock does not count, because
+/// blocks get the median's time.
 fn check_client_time(call: &Call, client_time_ms: Option<u64>) -> Result<(), Status> {
-    let min_time = Duration::from_millis(client_time_ms.unwrap_or(0));
-    let min_time = min_time.saturating_sub(MAX_CLIENT_CLOCK_LEAD);
-    let get_ledger_time = || {
-        let certificate = call.served.ledger.get_certificate();
-        Duration::from_millis(certificate.map_or(0, |it| it.header.timestamp_ms))
-    };
-    if UNIX_EPOCH.elapsed().unwrap_or_default() >= min_time || get_ledger_time() >= min_time {
+    let served = &call.served;
+    let min_time_ms = client_time_ms.unwrap_or(0).saturating_sub(MAX_CLIENT_CLOCK_LEAD_MS);
+    if served.ledger.get_certificate().map_or(0, |it| it.header.timestamp_ms) >= min_time_ms {
         return Ok(());
     }
-    Err(Status::unavailable(
-        "the client's clock is over a day ahead of the node's, so idempotency keys could expire \
-         early: correct the wrong clock",
-    ))
+    let wall_time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
+    match served.status.get_status().find_median_time_ms(served.membership.node_id, wall_time_ms) {
+        Some(median_time_ms) if median_time_ms >= min_time_ms => Ok(()),
+        Some(_) => Err(Status::unavailable(
+            "the client's clock is over a day ahead of the nodes', so idempotency keys could \
+             expire early: correct the wrong clocks",
+        )),
+        None => Err(Status::unavailable(
+            "the client's clock is over a day ahead of the last block, and the node knows too few \
+             of its peers' clocks to date an idempotency key",
+        )),
+    }
 }
 
 fn decode_keys(call: &Call, key_digests: &[u8]) -> Result<(MemberId, Vec<KeyDigest>), Status> {

@@ -123,10 +123,11 @@ impl Sampler {
         let certified_size = committed_size.max(status.committed_size + status.lag_entry_count);
         self.cluster_size =
             self.cluster_size.max(certified_size).max(view.find_reported_size().unwrap_or(0));
-        let storage = sources.ledger.get_status();
         let clock_offset_ms = status.clock_offsets_ms.get(&view.node_id).copied();
         let wall_time_ms = now.as_millis() as i64 + sources.clock.measure_wall_offset_ms();
         let median_ms = status.find_median_time_ms(view.node_id, wall_time_ms);
+        sources.ledger.set_median_time(median_ms);
+        let storage = sources.ledger.get_status();
         let measure_block_time_offset = |median_ms| {
             Duration::from_millis(
                 sources.ledger.get_close_state().until_ms.saturating_sub(median_ms),

@@ -6,6 +6,7 @@ use std::time::UNIX_EPOCH;
 
 use nuvale_execution::fixtures::ChainBuilder;
 use nuvale_storage::KeyOutcome::{self, Absent, Unknown, Used};
+use nuvale_test_support::expect_failure;
 use nuvale_types::envelope::KeyDigest;
 use nuvale_types::{Committee, Envelope, FormatVersion, KeyedStreams, MemberId, Position};
 
@@ -182,23 +183,79 @@ fn keys_that_a_wrong_time_has_deleted_are_read_again() {
     wait_for_outcome(&node, 0, "live", Used(Position(0)));
 }
 
+/// The clocks are corrected, but a closed time keeps the ledger's time 20 days ahead.
 #[test]
-fn a_time_that_is_wrong_by_a_year_neither_expires_nor_keeps_the_other_keys() {
-    let mut keys = Vec::new();
-    for day in 400..=420 {
-        keys.extend([day; 4].map(|day| (format!("day {day}"), day)));
-        let wrong_days = [(401, 766), (418, 53)].into_iter().filter(|it| it.0 == day);
-        keys.extend(wrong_days.flat_map(|(_, it)| [it; 4]).map(|it| (format!("day {it}"), it)));
+fn deleted_keys_are_counted_and_read_again_by_the_median_of_the_clocks() {
+    let keys = [("old", 80), ("live", 100), ("a", 120), ("b", 120), ("c", 120)];
+    let (directory, history) = (tempfile::tempdir().unwrap(), build_dated_keys(&keys));
+    let node = open_with_runs(directory.path(), &history);
+    wait_until("the run is deleted", || look_up_key(&node, 0, "live", Some(100)) == Unknown);
+    drop(node);
+
+    // A file at the index's path keeps the gap.
+    let (copy, get_key_directory) =
+        (copy_directory(directory.path()), |path: &Path| path.join("index/keys"));
+    fs::remove_dir_all(get_key_directory(copy.path())).unwrap();
+    fs::write(get_key_directory(copy.path()), "").unwrap();
+    let node = TestNode::open(copy.path(), build_options());
+    for (median_day, missing_count) in [(120, 3), (100, 4)] {
+        node.storage.ledger.set_median_time(Some(median_day * DAY_MS));
+        wait_until("the status counts the required entries", || {
+            node.storage.ledger.get_status().unindexed_entry_count == missing_count
+        });
     }
+
+    let node = TestNode::open(directory.path(), build_options());
+    node.storage.ledger.set_median_time(Some(100 * DAY_MS));
+    wait_until("the key is read again", || {
+        look_up_key(&node, 0, "live", Some(100)) == Used(Position(1))
+            && look_up_key(&node, 0, "new", Some(100)) == Absent
+    });
+    assert_eq!(node.storage.ledger.get_status().unindexed_entry_count, 0);
+}
+
+/// The true day is 400. The first key's block has the true time, or one that is a year ahead.
+#[test]
+fn no_number_of_earlier_days_expires_a_key() {
+    for first_day in [400, 765] {
+        let days = [300, first_day].into_iter().chain(370..390).chain([400]);
+        let keys = Vec::from_iter(days.flat_map(|day| [day; 4]).map(|day| (day.to_string(), day)));
+        let history = build_dated_keys(&Vec::from_iter(keys.iter().map(|it| (&it.0[..], it.1))));
+        let directory = tempfile::tempdir().unwrap();
+        // The last start has no day's start from an earlier state of the ledger.
+        TestNode::open(directory.path(), build_options()).commit(&history.commits);
+        fs::remove_dir_all(directory.path().join("index/keys")).ok();
+        let node = TestNode::open(directory.path(), build_options());
+        wait_until("the old key expires", || look_up_key(&node, 0, "300", None) == Absent);
+        for key in [first_day, 370, 389, 400].map(|day| day.to_string()) {
+            let position = keys.iter().rposition(|it| it.0 == key).unwrap();
+            wait_for_outcome(&node, 0, &key, Used(Position(position as u64)));
+        }
+    }
+}
+
+/// Returns the outcome of the key of `key_day` in a ledger with blocks of `days`, for a client on the last of them.
+fn look_up_dated_key(days: &[u64], key_day: u64) -> KeyOutcome {
+    let keys = Vec::from_iter(days.iter().flat_map(|day| [day; 4]).map(|it| (it.to_string(), *it)));
     let history = build_dated_keys(&Vec::from_iter(keys.iter().map(|it| (&it.0[..], it.1))));
     let directory = tempfile::tempdir().unwrap();
     let mut node = TestNode::open(directory.path(), build_options());
     node.commit(&history.commits);
-    wait_until("the old key expires", || look_up_key(&node, 0, "day 411", None) == Absent);
-    for key in ["day 412", "day 418", "day 53", "day 420"] {
-        let position = keys.iter().rposition(|it| it.0 == key).unwrap();
-        wait_for_outcome(&node, 0, key, Used(Position(position as u64)));
-    }
+    let find_outcome = || look_up_key(&node, 0, &key_day.to_string(), days.last().copied());
+    wait_until("the outcome is known", || find_outcome() != Unknown);
+    find_outcome()
+}
+
+#[test]
+fn known_issue_keys_expire_after_a_block_whose_time_is_a_year_ahead() {
+    let days = Vec::from_iter([400, 765].into_iter().chain(401..=420));
+    expect_failure(look_up_dated_key(&days, 401) == Absent);
+}
+
+/// The true day is 400. The clocks go back between the lookup and the ledger's first block.
+#[test]
+fn known_issue_a_key_counts_if_no_block_up_to_its_own_has_a_recent_time() {
+    expect_failure(look_up_dated_key(&[380, 400], 380) != Absent);
 }
 
 #[test]

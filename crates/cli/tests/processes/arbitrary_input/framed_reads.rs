@@ -14,12 +14,13 @@ use nuvale_api::proto::{
     LookUpKeysResponse, ReadRequest,
 };
 use nuvale_types::envelope::KeyDigest;
-use nuvale_types::{Committee, Digest, MemberId};
+use nuvale_types::{Committee, Digest, MemberId, NodeId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::codec::Framed;
 
 use super::{assert_nodes_serve, connect_tls};
 use crate::support::{TestCluster, generate_lines};
+use crate::system_faults::prepare_fault;
 
 const CANCELLED: i32 = 1;
 
@@ -156,6 +157,23 @@ async fn a_key_lookup_needs_the_current_epoch_and_a_clock_that_is_not_days_ahead
     let outdated = LookUpKeysRequest { genesis_digest: vec![0; 32].into(), ..lookup.clone() };
     let expected = LookUpKeysResponse { other_epoch: Some(0), ..Default::default() };
     assert_eq!(send_lookup(outdated).await.unwrap(), Answer::LookUpKeys(expected));
+}
+
+/// The client and node 0 are 30 days ahead of the other nodes, whose time a key's block would get.
+#[tokio::test]
+async fn a_key_lookup_compares_the_clients_clock_with_the_median_and_not_the_nodes_own() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+    std::fs::write(prepare_fault(&mut cluster, "TEST_CLOCK_FILE"), "").unwrap();
+    cluster.start_and_wait().await;
+    let time_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 30 * 86_400_000;
+    let lookup = build_lookup(&cluster, KeyDigest::compute(MemberId(0), "new").0.to_vec());
+    let lookup = LookUpKeysRequest { client_time_ms: Some(time_ms), ..lookup };
+    let mut frames = open_connection(&cluster, MemberId(0)).await;
+    let query = Some(Query::LookUpKeys(lookup));
+    frames.send(FramedReadRequest { request_id: 1, query }).await.unwrap();
+    let status = frames.next().await.unwrap().unwrap().into_result().unwrap_err();
+    assert!(status.message().contains("over a day ahead"), "{status}");
 }
 
 /// It counts the busy member's responses during each `query` of another, so it does not depend on the machine's speed.

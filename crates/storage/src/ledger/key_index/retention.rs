@@ -1,11 +1,9 @@
 //! Decides which keys have expired. The keys that count on a day are those from one position on.
 
-use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
 use super::state::KeyIndex;
 use crate::StorageError;
-use crate::ledger::time_index::Run;
 use crate::ledger::{Ledger, LedgerReader};
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
@@ -50,78 +48,65 @@ impl Ledger {
         self.keys.get_lower_bound(day).max(envelope_start)
     }
 
-    /// By the ledger's time, no key before the first result counts, and none before the second is read from the log.
+    /// B1: sets the median of the voters' clocks, or `None` while the node knows too few. The ledger's time can stay
+    /// ahead of it for days, while clients with the right time need the earlier keys. The node's own clock would
+    /// not do: one that shows 1970 would have the whole log read.
+    pub fn set_median_time(&self, time_ms: Option<u64>) {
+        *self.keys.median_time_ms.lock() = time_ms;
+    }
+
+    /// The first day that a client needs whose clock agrees with the median.
+    fn get_first_required_day(&self) -> u64 {
+        let median_time_ms = *self.keys.median_time_ms.lock();
+        self.get_first_key_day(median_time_ms)
+    }
+
+    /// No key before the first result is required, and none before the second is read from the log.
     pub(super) fn get_retention_starts(&self) -> [u64; 2] {
-        let first_day = self.get_first_key_day(None);
+        let first_day = self.get_first_required_day();
         [first_day, first_day.saturating_sub(SPARE_DAY_COUNT)].map(|day| self.get_day_bound(day))
     }
 
     /// The keys before it may be deleted, because this node's clock has passed them too.
     pub(super) fn get_deletion_end(&self) -> u64 {
         let time_ms = UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as u64);
-        self.get_day_bound(self.get_first_key_day(Some(time_ms)).saturating_sub(SPARE_DAY_COUNT))
+        let first_day = self.get_first_key_day(Some(time_ms)).min(self.get_first_required_day());
+        self.get_day_bound(first_day.saturating_sub(SPARE_DAY_COUNT))
     }
 
     /// Finds the start of each day while its blocks are still local, and after a restart those that are unknown.
     pub(super) fn update_day_starts(&self) -> Result<(), StorageError> {
-        let (first_day, reader) = (self.get_first_key_day(None), self.get_reader());
-        let last_day = first_day + KEY_RETENTION_DAYS;
-        // The time has gone back, so those days will start again. One day may be a leader's clock error.
+        let (first_day, reader) = (self.get_first_required_day(), self.get_reader());
+        let last_day = self.get_first_key_day(None) + KEY_RETENTION_DAYS;
+        // The time has gone back, so those days would displace the current ones from the runs' headers. One day may
+        // be a leader's clock error.
         if self.keys.day_starts.read().last_key_value().is_some_and(|it| *it.0 > last_day + 1) {
             self.keys.day_starts.write().retain(|day, _| *day <= last_day);
         }
         let spare_day = first_day.saturating_sub(SPARE_DAY_COUNT);
-        let days =
-            [first_day].into_iter().chain((first_day + 1..=last_day).rev()).chain([spare_day]);
+        let later_days = (first_day + 1..=first_day + KEY_RETENTION_DAYS).rev();
+        let days = [first_day].into_iter().chain(later_days).chain([spare_day]);
         // An error of one day must not keep the others unknown.
         days.map(|day| reader.find_day_start(day).map(drop)).fold(Ok(()), Result::and)
     }
 }
 
 impl LedgerReader<'_> {
-    /// Adds the days before `end_day` on which `run` has entries, until `days` has those of a retention period.
-    fn collect_days(
-        self,
-        run: &Run,
-        end_day: u64,
-        days: &mut BTreeSet<u64>,
-    ) -> Result<(), StorageError> {
-        let mut day = run.first_ms / DAY_MS;
-        while !run.is_lost && day < end_day && days.len() < KEY_RETENTION_DAYS as usize {
-            days.insert(day);
-            let position = self.find_first_position(run, (day + 1) * DAY_MS)?;
-            let later_position = Some(position).filter(|it| *it < run.positions.end);
-            let Some(span) = self.list_block_spans(later_position)?.pop() else { break };
-            day = (day + 1).max(span.timestamp_ms / DAY_MS);
-        }
-        Ok(())
-    }
-
     /// The position of the first block whose time is on or after `day`. Every later key counts like those of that
-    /// day, even if wrong clocks gave it an earlier time. A block is ignored if blocks of eight different earlier
-    /// days follow it: its own time was wrong then, and would keep all later keys until that time comes.
+    /// day, even if wrong clocks gave it an earlier time. No block is ignored, because the ledger does not show
+    /// whether its time was ahead or those of the later blocks were behind.
     pub(super) fn find_day_start(self, day: u64) -> Result<u64, StorageError> {
         let starts = &self.ledger.keys.day_starts;
         if let Some(start) = starts.read().get(&day) {
             return Ok(*start);
         }
         let size = self.ledger.get_dated_size()?;
-        let (mut first_run, mut earlier_days) = (None, BTreeSet::new());
-        for run in self.ledger.list_runs(size)? {
-            if first_run.is_some() {
-                self.collect_days(&run, day, &mut earlier_days)?;
-                first_run.take_if(|_| earlier_days.len() == KEY_RETENTION_DAYS as usize);
-            }
-            if run.last_ms >= day * DAY_MS {
-                first_run.get_or_insert(run);
-                earlier_days.clear();
-            }
-        }
-        let start = match first_run {
+        let runs = self.ledger.list_runs(size)?;
+        let start = match runs.iter().find(|run| run.last_ms >= day * DAY_MS) {
             None => return Ok(size),
             // J7: a lost block may have any time within the bounds of its run.
             Some(run) if run.is_lost => run.positions.start,
-            Some(run) => self.find_first_position(&run, day * DAY_MS)?,
+            Some(run) => self.find_first_position(run, day * DAY_MS)?,
         };
         starts.write().insert(day, start);
         Ok(start)

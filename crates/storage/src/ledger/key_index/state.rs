@@ -103,6 +103,8 @@ pub(in crate::ledger) struct KeyIndex {
     pub(super) flush_time: Mutex<Instant>,
     /// By days since 1970: the first position of the keys that count like those of that day.
     pub(super) day_starts: RwLock<BTreeMap<u64, u64>>,
+    /// See [`crate::Ledger::set_median_time`].
+    pub(super) median_time_ms: Mutex<Option<u64>>,
 }
 
 impl KeyIndex {
@@ -125,6 +127,7 @@ impl KeyIndex {
             filter_lock: Mutex::default(),
             flush_time: Mutex::new(Instant::now()),
             day_starts: RwLock::default(),
+            median_time_ms: Mutex::default(),
         }
     }
 
