@@ -19,6 +19,7 @@ The design is optimistic concurrency control. A submission states up to which si
 | The read version follows the entry count | It follows the payloads, and a bit of the count announces it. Storage, compression and reads of single entries all assume that the payloads start at a fixed offset |
 | Decoding checks each envelope | Decoding does not know the ledger's marker. It requires one marker for all entries and computes the key digests, and verification compares that marker once |
 | A successor of a skipped submission is not charged, and skips count toward a useless batch | **Together these were a defect.** A member could follow a conflict of 200 B with 1 MiB of successors, pay for the 200 B, and make every batch of its origin useless. An honest conflict did the same to any small batch. So the origin now [isolates](../crates/flow/src/ingress/isolation.rs) a member whose keyed bytes exceed three quarters of a batch, which costs one more batch. Charging successors was rejected on paper: the retries of a contested bulk request skip about twice what they append, so an honest member would be refused |
+| The member is charged for a skipped submission | **That was a [bug](bugs/bug-redundant-gateways-exhausted-the-skip-allowance.md):** with three or more redundant writers, more is skipped than appended. No skipped keyed submission is charged now |
 | The origin refuses what I3 skips in a discarded batch | Unless it shares a key with an earlier submission of that batch. That one has not committed, so no lookup would confirm the conflict, and the writer would leave an honest origin. It gets `RETRY` |
 | A discard also refuses the member's other submissions | Only if the batch has another member, whom that protects |
 | An invalid read version fails with the signature | Also at admission. One failure in a batch makes the origin verify each signature alone, so an uncharged failure there would double its work |
@@ -117,6 +118,7 @@ The draft had a first-in-first-out window with each member's last evicted positi
 ### Limits
 
 - A writer whose round trip exceeds 2^20 of the ledger's keys can starve while another writer of its member commits. That is 7 s at the peak, and less during a flood of short keyed entries.
+- A member can have keyed submissions skipped at the rate of its credit, without an append. They cost what its appends would, and enter the log only up to three times the bytes that their batch appends.
 - Above about 1,000 simultaneous writers of one member, they share streams and retry.
 - If no report has a window, a plan cannot check its uncertified blocks. No report is then complete, so the tail is unproved. The plan keeps the blocks: a double commit also takes a faulty leader, while dropping them would lose acknowledged entries without one.
 

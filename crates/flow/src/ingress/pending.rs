@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use nuvale_execution::{ExecutedBlock, StreamTable};
 use nuvale_types::{
     Committee, Digest, KeyedStreams, NodeId, Position, StreamHead, StreamKey, Submission,
@@ -50,8 +50,6 @@ pub struct PendingSubmissions {
     /// No chain is empty.
     chains: HashMap<StreamKey, VecDeque<Pending>>,
     admission_count: u64,
-    /// I6: the indexes of the admissions for which their member is not charged, until their batches end.
-    waivers: HashSet<u64>,
     /// For the caller to drain.
     pub resolved: Vec<(Waiter, Outcome)>,
     /// The calls in `resolved` whose submission a batch of this node has appended. For the caller to drain.
@@ -64,8 +62,8 @@ fn find_index(chain: &VecDeque<Pending>, first_sequence: u64) -> Option<usize> {
 
 impl PendingSubmissions {
     pub fn new(committed: StreamTable) -> Self {
-        let (chains, waivers, resolved, originated) = Default::default();
-        Self { committed, chains, admission_count: 0, waivers, resolved, originated }
+        let (chains, resolved, originated) = Default::default();
+        Self { committed, chains, admission_count: 0, resolved, originated }
     }
 
     /// Returns `None` if the submission is a copy of a pending one.
@@ -138,15 +136,6 @@ impl PendingSubmissions {
             && !committee.is_keyed_stream(stream.stream_id)
     }
 
-    pub fn waive_charge(&mut self, admission: Admission) {
-        self.waivers.insert(admission.index);
-    }
-
-    /// Must be called when the admission's batch ends.
-    pub fn take_waiver(&mut self, admission: Admission) -> bool {
-        !self.waivers.is_empty() && self.waivers.remove(&admission.index)
-    }
-
     fn find_admission(&self, admission: Admission) -> Option<usize> {
         let chain = self.chains.get(&admission.stream)?;
         find_index(chain, admission.first_sequence)
@@ -199,11 +188,10 @@ impl PendingSubmissions {
 
     fn refuse_chain(&mut self, stream: StreamKey, first_index: usize, mut refusal: Refusal) {
         let chain = self.chains.get_mut(&stream).expect("the stream has a chain");
-        let mut successor_reason = RefusalReason::OutOfOrder;
-        if refusal.reason == RefusalReason::KeyConflict {
-            successor_reason = refusal.reason;
-            self.waivers.extend(chain.range(first_index + 1..).map(|it| it.admission.index));
-        }
+        let successor_reason = match refusal.reason {
+            RefusalReason::KeyConflict => RefusalReason::KeyConflict,
+            _ => RefusalReason::OutOfOrder,
+        };
         for pending in chain.drain(first_index..) {
             let outcome =
                 Outcome::Refused(std::mem::replace(&mut refusal, successor_reason.into()));

@@ -48,16 +48,33 @@ impl World {
 }
 
 #[test]
-fn a_listed_submission_is_refused_once_with_its_successors_and_charged_alone() {
+fn a_listed_submission_is_refused_once_with_its_successors() {
     let mut world = World::start_with_used_keys();
     let key_lists = ["used", "a", "b"].map(|key| vec![key.into()]);
-    let chain = world.send_chain(get_keyed_stream(0, 0), &key_lists);
+    world.send_chain(get_keyed_stream(0, 0), &key_lists);
     world.send_next(1, 1000);
     let batches = world.take_batches();
     world.commit_batches(batches);
     assert_eq!(world.take_refusals(), [KeyConflict; 3]);
     assert_eq!(world.take_batches(), []);
-    assert_eq!(world.get_charge(0), get_cost(&chain[0]));
+    assert_eq!(world.get_charge(0), 0);
+}
+
+#[test]
+fn a_member_is_never_refused_for_the_conflicts_of_its_redundant_writers() {
+    let mut world = World::start_with_used_keys();
+    let key_padding = "x".repeat(240);
+    // Each round skips 7 copies of 100 kB, and the skip allowance is 8 MiB.
+    for round in 0..20 {
+        let keys = Vec::from_iter((0..200).map(|index| format!("{round} {index} {key_padding}")));
+        let mut batches = Vec::new();
+        for stream_index in 0..8 {
+            world.send_chain(get_keyed_stream(0, stream_index), std::slice::from_ref(&keys));
+            batches.extend(world.take_batches());
+        }
+        world.commit_batches(batches);
+        assert_eq!(world.take_refusals(), [KeyConflict; 7], "round {round}");
+    }
 }
 
 #[test]
@@ -101,11 +118,11 @@ fn one_members_conflicts_make_no_batch_of_another_member_useless() {
 }
 
 #[test]
-fn a_discard_removes_the_conflicting_members_and_charges_no_other() {
+fn a_discard_removes_the_conflicting_members_and_charges_nobody() {
     let mut world = World::start_with_used_keys();
-    let conflicting = [0, 1].map(|member_id| {
-        world.send_chain(get_keyed_stream(member_id, 0), &[list_keys("used", "a", 50)]).remove(0)
-    });
+    for member_id in 0..2 {
+        world.send_chain(get_keyed_stream(member_id, 0), &[list_keys("used", "a", 50)]);
+    }
     world.send_chain(get_keyed_stream(0, 1), &[vec!["new".into()]]);
     let innocent = world.send_next(2, 1);
     let batch = world.take_batches().remove(0);
@@ -113,8 +130,7 @@ fn a_discard_removes_the_conflicting_members_and_charges_no_other() {
     world.discard_batch(&batch);
     assert_eq!(world.take_refusals(), [KeyConflict, Retry, KeyConflict]);
     assert_eq!(world.take_batches()[0].submissions(), [innocent]);
-    let expected = [get_cost(&conflicting[0]), get_cost(&conflicting[1]), 0];
-    assert_eq!([0, 1, 2].map(|member_id| world.get_charge(member_id)), expected);
+    assert_eq!([0, 1, 2].map(|member_id| world.get_charge(member_id)), [0; 3]);
 }
 
 #[test]
