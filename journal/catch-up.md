@@ -188,6 +188,21 @@ with and without priority for control messages. Its two figures are for round tr
 The backoff itself remains the bottleneck. To the other nodes, a voter that is still receiving looks like one with a long delay, which
 needs the backoff. If they took its word for the difference, a faulty node could hold the backoff down.
 
+### Three causes that other schedules showed
+
+Format version 3 gave the two tests of silent leaders new schedules, and both failed. Other seeds showed that version 2 fails them too. Each row is simulated: 10 MB at 1 MB/s, five pairs of silent nodes, two round trips,
+with and without priority for control messages, both versions, and four or six seeds. The tests and their limits are unchanged.
+
+| Change, each with the kept ones above it | Runs that miss the target | Cause |
+|---|---|---|
+| None | 9 of 160 | |
+| A batch that this node offers counts as needed | 4 of 160 | No block named a batch of 2 MB, and the peers' offers came after it. Its sender's next batch then passed for a flood, so the node fetched three batches three times: 24 MB for 10 |
+| Not kept: at most 25 ms of saturation after the backlogs have drained | 5 of 160, all others | The guess was that this wait only idles the link. With priority for control messages it bridges real gaps, and the link carried 14 to 15 MB |
+| Own batches of earlier views are offered to the leader at its first commit | 1 of 160 | The slow node led and lacked them, and no offer came for the 4 s of the backoff |
+| A silent leader gets three round trips instead of six | 1 of 240, with six seeds | Two silent leaders took 0.8 s of the 2 s that the target allows |
+
+The remaining run ends 0.7 s late, and was not traced.
+
 ### Many writers that hedge
 
 The useful share of a link of 1 MB/s, simulated with two nodes down and one submission per writer, without and with priority for control messages.

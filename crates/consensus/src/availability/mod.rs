@@ -85,7 +85,7 @@ impl Availability {
             fetcher: Fetcher::default(),
             batch_requests: BatchRequests::default(),
             served_batches: ServedBatches::default(),
-            stale_batches: StaleBatches::new(config.committee.get_leader(view), now),
+            stale_batches: StaleBatches::new(&config, view, now),
             sampler: BatchSampler::default(),
             measurement_budget: MeasurementBudget::default(),
             scanned_at: now,
@@ -122,7 +122,7 @@ impl Availability {
     }
 
     pub fn enter_view(&mut self, view: View, now: Timestamp) {
-        self.stale_batches = StaleBatches::new(self.config.committee.get_leader(view), now);
+        self.stale_batches = StaleBatches::new(&self.config, view, now);
         self.sampler = BatchSampler::default();
     }
 
@@ -324,8 +324,17 @@ impl Availability {
             oldest.iter().filter(|(pooled, _)| !pooled.batch.submissions().is_empty());
         self.oldest_batch_at = with_entries.map(|(pooled, _)| pooled.arrived_at).min();
         self.stale_batches.offer_batches(&oldest, timeout, chain, &self.config, environment);
+        // The leader owes the commit of an offered batch, so its sender is not flooding the link.
+        let offered = self.stale_batches.iter_offered_digests();
+        self.batch_requests.link.record_needed_batches(offered, &mut self.pool);
         if !oldest.is_empty() {
-            self.stale_batches.offer_backlogs(&self.pool, timeout, &self.config, environment);
+            self.stale_batches.offer_backlogs(
+                &self.pool,
+                timeout,
+                chain,
+                &self.config,
+                environment,
+            );
         }
     }
 

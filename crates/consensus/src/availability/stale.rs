@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nuvale_execution::BatchEffect;
-use nuvale_types::{Digest, NodeId};
+use nuvale_types::{Digest, NodeId, View};
 
 use super::confirmation::Confirmations;
 use super::sampling::ROUND_TRIP_COUNT;
@@ -39,6 +39,7 @@ struct Offer {
 /// The offers of one view.
 #[derive(Clone, Debug)]
 pub(super) struct StaleBatches {
+    view: View,
     leader_id: NodeId,
     view_entered_at: Timestamp,
     offers: BTreeMap<Source, Offer>,
@@ -51,9 +52,10 @@ pub(super) struct StaleBatches {
 }
 
 impl StaleBatches {
-    pub fn new(leader_id: NodeId, now: Timestamp) -> Self {
+    pub fn new(config: &EpochConfig, view: View, now: Timestamp) -> Self {
         Self {
-            leader_id,
+            view,
+            leader_id: config.committee.get_leader(view),
             view_entered_at: now,
             offers: BTreeMap::new(),
             last_offered_source: None,
@@ -77,6 +79,10 @@ impl StaleBatches {
             Some(due_at.max(confirmed_at).max(offer.due_at) + offer.lag_duration)
         };
         self.offers.values().filter_map(find_time).min()
+    }
+
+    pub fn iter_offered_digests(&self) -> impl Iterator<Item = &Digest> {
+        self.offers.values().map(|offer| &offer.digest)
     }
 
     pub fn postpone_offers(&mut self, lag_duration: Duration) {
@@ -159,15 +165,20 @@ impl StaleBatches {
     }
 
     /// Offers the leader each batch that has waited for `timeout`, once: this node's own, and those of a
-    /// source that reaches a quorum and not the leader.
+    /// source that reaches a quorum and not the leader. A batch of an earlier view waits only for this view's first
+    /// commit, because the failed views have raised `timeout`.
     pub fn offer_backlogs(
         &mut self,
         pool: &Pool,
         timeout: Duration,
+        chain: &Chain,
         config: &EpochConfig,
         environment: &mut Environment,
     ) {
-        let until = environment.now().saturating_sub(timeout);
+        let mut until = environment.now().saturating_sub(timeout);
+        if chain.has_certificate_in(self.view) {
+            until = until.max(self.view_entered_at);
+        }
         if until < self.view_entered_at || self.leader_id == config.node_id {
             return;
         }

@@ -2,6 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_execution::fixtures::ChainBuilder;
+use nuvale_flow::peer::Backlog;
 use nuvale_types::fixtures::build_committee;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Block, Digest, Height, NodeId, View};
@@ -424,4 +425,37 @@ fn a_discard_names_the_submissions_whose_keys_conflict() {
     scan_after(TIMEOUT, &mut availability, &chain, &mut environment);
     let outputs = environment.take_outputs();
     assert!(matches!(&outputs[..], [Output::DiscardBatch(it)] if it.key_skip_indexes == [0]));
+}
+
+#[test]
+fn a_batch_that_this_node_offers_does_not_count_as_a_flood_of_its_sender() {
+    let ((mut availability, mut environment), chain) = (start_node(), build_chain(&[]));
+    let batch = build_batch(PEER, 0, &sign_stream::<2>(0, 1_000_000));
+    let backlog = Backlog { received_bytes: batch.encoded().len(), is_drained: false };
+    availability.link_mut().record_backlog(PEER, backlog, environment.now());
+    availability.handle_batch(PEER, &batch, &mut environment);
+    scan_after(TIMEOUT, &mut availability, &chain, &mut environment);
+    environment.advance_time(TIMEOUT);
+    availability.link_mut().record_backlog(PEER, backlog, environment.now());
+    availability.link_mut().record_backlog(
+        PEER,
+        Backlog { received_bytes: 1, ..backlog },
+        environment.now(),
+    );
+    assert!(availability.link_mut().is_saturated(environment.now()));
+}
+
+#[test]
+fn own_batches_of_an_earlier_view_are_offered_to_the_leader_after_its_first_commit() {
+    let ((mut availability, mut environment), chain) = (start_node(), build_chain(&[]));
+    let batch = build_batch(NODE_ID, 0, &sign_stream::<1>(0, 1));
+    availability.handle_batch(NODE_ID, &batch, &mut environment);
+    for (view, is_committed) in [(View(2), false), (View(1), true)] {
+        environment.advance_time(TIMEOUT);
+        availability.enter_view(view, environment.now());
+        availability.scan_pool(40 * TIMEOUT, false, &chain, &mut environment);
+        let is_offer =
+            |it: &Message| matches!(it, Message::OfferBatches(it) if *it == [batch.digest()]);
+        assert_eq!(environment.take_messages().iter().any(is_offer), is_committed);
+    }
 }

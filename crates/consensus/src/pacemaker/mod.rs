@@ -36,6 +36,9 @@ use crate::{Acknowledgement, Timestamp};
 const ROUNDS_PER_COMMIT: u32 = 4;
 /// From the first timeout to the first commit of the next view, with one to spare.
 const ROUND_TRIPS_PER_LEADER_CHANGE: u32 = 6;
+/// An honest leader joins the timeouts that have ended the previous view, so its own follows within one round trip.
+/// It then gets the time of a whole leader change.
+const ROUND_TRIPS_PER_SILENT_LEADER: u32 = 3;
 /// A node's sequential writes up to a view's first commit: one in progress, the report, the base, the
 /// view start, and the log and the counter in each of two rounds.
 const WRITES_PER_VIEW: u32 = 8;
@@ -398,8 +401,10 @@ impl Pacemaker {
             return self.end_view(environment);
         }
         let mut timeout = self.get_view_timeout(now);
+        let mut round_trip_count = ROUND_TRIPS_PER_LEADER_CHANGE;
         if !participation.has_view_started && self.is_leader_silent(chain) {
             timeout = self.get_base_view_timeout(now);
+            round_trip_count = ROUND_TRIPS_PER_SILENT_LEADER;
         } else if !chain.has_certificate_in(view) {
             // No constant bounds the time that the quorum's slowest disk or link needs for a view.
             // A connected voter that does not vote hides a slow disk from `quorum_write_delay`.
@@ -409,7 +414,7 @@ impl Pacemaker {
         if !chain.has_certificate_in(view) {
             let round_trip = self.get_quorum_round_trip();
             let round_trip = round_trip.min(self.config.settings.min_view_timeout);
-            timeout = timeout.max(ROUND_TRIPS_PER_LEADER_CHANGE * round_trip);
+            timeout = timeout.max(round_trip_count * round_trip);
         }
         let write_delay = self.quorum_write_delay.max(self.participant_write_delay);
         let batch_timeout = timeout.max(WRITES_PER_VIEW * write_delay);
