@@ -67,12 +67,11 @@ fn a_member_is_never_refused_for_the_conflicts_of_its_redundant_writers() {
     // Each round skips 7 copies of 100 kB, and the skip allowance is 8 MiB.
     for round in 0..20 {
         let keys = Vec::from_iter((0..200).map(|index| format!("{round} {index} {key_padding}")));
-        let mut batches = Vec::new();
         for stream_index in 0..8 {
             world.send_chain(get_keyed_stream(0, stream_index), std::slice::from_ref(&keys));
-            batches.extend(world.take_batches());
+            let batches = world.take_batches();
+            world.commit_batches(batches);
         }
-        world.commit_batches(batches);
         assert_eq!(world.take_refusals(), [KeyConflict; 7], "round {round}");
     }
 }
