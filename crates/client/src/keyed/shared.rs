@@ -87,11 +87,7 @@ impl SharedQueue {
         requests.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
         requests.sort_by_key(|request| request.deadline);
         let queue = state.queue.as_mut().expect("the task is running");
-        for (digest, stored, deadline, reply) in
-            requests.into_iter().filter_map(|it| it.into_parts(now))
-        {
-            queue.push_request(digest, stored, deadline, reply, now);
-        }
+        requests.into_iter().for_each(|request| request.move_to_queue(queue, now));
     }
 
     /// Returns `None` once the task has ended. `get_cause` explains the failures that `update` causes.

@@ -439,14 +439,21 @@ impl Driver {
         }
         for (recipient, result) in self.writer.drain_outcomes() {
             committed_bytes += result.as_ref().map_or(0, |entry| get_queue_cost(&entry.payload));
+            let abandoned_leaf_hash = match result {
+                Err(EntryError::Withdrawn { leaf_hash, .. }) => leaf_hash,
+                _ => None,
+            };
             let result = result
                 .map(Into::into)
                 .map_err(|error| convert_error(error, &self.inbox, &mut get_cause));
-            recipient.deliver_outcome(result, &mut self.completions);
+            recipient.deliver_outcome(result, abandoned_leaf_hash, &mut self.completions);
         }
         for recipient in self.expired_recipients.drain(..) {
-            recipient
-                .deliver_outcome(Err(AppendError::Unknown(get_cause())), &mut self.completions);
+            recipient.deliver_outcome(
+                Err(AppendError::Unknown(get_cause())),
+                None,
+                &mut self.completions,
+            );
         }
         if committed_bytes > 0 {
             (self.last_failure, self.refusal_check) = (None, None);

@@ -7,20 +7,22 @@ use std::time::Duration;
 use bytes::Bytes;
 use nuvale_flow::{Backlog, QueueLimit, QueuedEntry, Timestamp, get_queue_cost};
 use nuvale_types::limits::MAX_ENTRY_BYTES;
-use nuvale_types::{EnvelopeFormat, NodeId, StreamHead};
+use nuvale_types::{Digest, EnvelopeFormat, NodeId, StreamHead};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 
 use super::event_loop::TaskHandle;
 use super::window::AdmissionWindow;
-use super::{Completion, CompletionCallback, StreamOptions};
+use super::{Completion, CompletionCallback, ConditionalOutcome, StreamOptions};
 use crate::clock::{convert_to_instant, read_time};
 use crate::{AppendError, Client, CommittedEntry, Error, NodeError, Rejection};
 
 /// Where an entry's outcome goes.
 pub(super) enum Recipient {
     Future(oneshot::Sender<Result<CommittedEntry, AppendError>>),
+    /// Of [`super::StreamWriter::append_after`].
+    Conditional(oneshot::Sender<ConditionalOutcome>),
     /// The completion callback, with this tag.
     Callback(u64),
     /// The entry follows a chain's entry with a later deadline, and the writer ends entries in order. The first
@@ -32,22 +34,26 @@ impl Recipient {
     pub fn deliver_outcome(
         self,
         result: Result<CommittedEntry, AppendError>,
+        abandoned_leaf_hash: Option<Digest>,
         completions: &mut Vec<Completion>,
     ) {
         match self {
             Self::Future(sender) => drop(sender.send(result)),
+            Self::Conditional(sender) => {
+                sender.send(ConditionalOutcome { result, abandoned_leaf_hash }).ok();
+            }
             Self::Callback(tag) => completions.push(Completion { tag, result }),
             Self::Shared(shared) => {
                 if let Some(recipient) = shared.lock().take() {
-                    recipient.deliver_outcome(result, completions);
+                    recipient.deliver_outcome(result, abandoned_leaf_hash, completions);
                 }
             }
         }
     }
 
     pub fn reject(self, error: AppendError) {
-        if let Self::Future(sender) = self {
-            sender.send(Err(error)).ok();
+        if let Self::Future(_) | Self::Conditional(_) = self {
+            self.deliver_outcome(Err(error), None, &mut Vec::new());
         }
     }
 }

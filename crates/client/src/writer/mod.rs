@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nuvale_flow::{Timestamp, Writer, WriterOptions};
-use nuvale_types::{StreamHead, StreamId, StreamKey};
+use nuvale_types::{Digest, StreamHead, StreamId, StreamKey};
 use tokio::sync::oneshot;
 
 pub use self::chain::AppendChain;
@@ -41,6 +41,13 @@ use crate::{AppendError, Client, CommittedEntry, Error};
 pub struct Completion {
     pub tag: u64,
     pub result: Result<CommittedEntry, AppendError>,
+}
+
+/// The outcome of one entry of [`StreamWriter::append_after`].
+pub(crate) struct ConditionalOutcome {
+    pub result: Result<CommittedEntry, AppendError>,
+    /// Present if the writer has sent the entry, and given it up because of a new epoch. It may be committed.
+    pub abandoned_leaf_hash: Option<Digest>,
 }
 
 /// Receives the outcomes of one response or timeout, in the order of their appends. It runs on a
@@ -207,12 +214,12 @@ impl StreamWriter {
         &self,
         head: Option<StreamHead>,
         entries: impl Iterator<Item = (Bytes, Timestamp)>,
-    ) -> Vec<PendingAppend> {
+    ) -> Vec<oneshot::Receiver<ConditionalOutcome>> {
         let mut outcomes = Vec::new();
         let entries = entries.map(|(payload, deadline)| {
-            let ((payload, recipient), pending) = attach_future(payload);
-            outcomes.push(pending);
-            (payload, deadline, recipient)
+            let (sender, receiver) = oneshot::channel();
+            outcomes.push(receiver);
+            (payload, deadline, Recipient::Conditional(sender))
         });
         self.inbox.continue_from(head, entries);
         outcomes

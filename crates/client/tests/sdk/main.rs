@@ -1,5 +1,6 @@
 //! The SDK against mock nodes that lie, stall and refuse, over real sockets and TLS.
 
+mod abandoned_submissions;
 mod append;
 mod audit;
 mod backpressure;

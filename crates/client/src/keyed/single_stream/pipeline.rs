@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 
 use foldhash::HashSet;
 use nuvale_types::envelope::KeyDigest;
+use tokio::sync::oneshot;
 
 use super::request::KeyedRequest;
-use crate::{AppendError, CommittedEntry, PendingAppend};
+use crate::writer::ConditionalOutcome;
+use crate::{AppendError, CommittedEntry, Error};
 
 /// If commits are slow, rounds grow instead of becoming more.
 const MAX_ROUND_COUNT: usize = 2;
@@ -18,7 +20,7 @@ const MAX_BYTES: usize = 4 << 20;
 #[derive(Default)]
 pub(super) struct Pipeline {
     /// In the order of their sequence numbers. None is empty.
-    rounds: VecDeque<VecDeque<(KeyedRequest, PendingAppend)>>,
+    rounds: VecDeque<VecDeque<(KeyedRequest, oneshot::Receiver<ConditionalOutcome>)>>,
     digests: HashSet<KeyDigest>,
     stored_bytes: usize,
     /// The next round needs a head, for example because an entry without a receipt may still commit.
@@ -48,7 +50,11 @@ impl Pipeline {
     }
 
     /// The keys of `requests` are distinct, and new to the pipeline.
-    pub fn push_round(&mut self, requests: Vec<KeyedRequest>, outcomes: Vec<PendingAppend>) {
+    pub fn push_round(
+        &mut self,
+        requests: Vec<KeyedRequest>,
+        outcomes: Vec<oneshot::Receiver<ConditionalOutcome>>,
+    ) {
         for request in &requests {
             assert!(self.digests.insert(request.digest), "a key is in flight twice");
             self.stored_bytes += request.stored.len();
@@ -65,6 +71,10 @@ impl Pipeline {
         let round = self.rounds.front_mut()?;
         let outcome = (&mut round[0].1).await;
         let (request, _) = round.pop_front()?;
+        let outcome = outcome.map_or(Err(AppendError::Unknown(Error::Shutdown)), |outcome| {
+            request.record_abandoned_leaf(outcome.abandoned_leaf_hash);
+            outcome.result
+        });
         self.rounds.pop_front_if(|round| round.is_empty());
         self.digests.remove(&request.digest);
         self.stored_bytes -= request.stored.len();

@@ -51,9 +51,10 @@ async fn resolve_consecutive_repeats(
             Err(error) => Err(AppendError::Unknown(error.clone())),
             Ok([]) => Err(AppendError::Unknown(Error::NoAgreement)),
             Ok(page) => match &page[(sequence - page[0].sequence) as usize] {
-                entry if entry.payload == request.stored => {
-                    Ok(KeyedEntry { entry: entry.clone(), is_repeat: true })
-                }
+                entry if entry.payload == request.stored => Ok(KeyedEntry {
+                    entry: entry.clone(),
+                    is_repeat: !request.has_sent_leaf(&entry.leaf_hash),
+                }),
                 entry => Err(Rejection::KeyConflict { position: entry.position }.into()),
             },
         };

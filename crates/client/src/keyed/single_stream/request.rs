@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nuvale_flow::Timestamp;
+use nuvale_flow::{KeyQueue, Timestamp};
+use nuvale_types::Digest;
 use nuvale_types::envelope::KeyDigest;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
 use crate::clock::convert_to_instant;
+use crate::committed::StreamProof;
 use crate::keyed::outcome::{Outcome, Reply};
 use crate::{AppendError, Client, Error, Rejection};
 
@@ -29,8 +31,8 @@ pub(super) enum Stage {
 
 struct Progress {
     stage: Stage,
-    /// Whether the writer has given up a submission with the entry, which may still commit.
-    has_abandoned_submission: bool,
+    /// Of the entry, in each submission that the writer has given up. Those may still commit.
+    abandoned_leaf_hashes: Vec<Digest>,
 }
 
 pub struct KeyedRequest {
@@ -44,15 +46,18 @@ pub struct KeyedRequest {
 
 impl KeyedRequest {
     pub fn new((digest, stored): (KeyDigest, Bytes), deadline: Timestamp, reply: Reply) -> Self {
-        let progress = Progress { stage: Stage::Waiting, has_abandoned_submission: false };
+        let progress = Progress { stage: Stage::Waiting, abandoned_leaf_hashes: Vec::new() };
         Self { digest, stored, deadline, progress: Arc::new(Mutex::new(progress)), reply }
     }
 
     /// For a writer of format version 3, which sends an outcome by the deadline. Ends the request if that has passed.
-    pub fn into_parts(self, now: Timestamp) -> Option<(KeyDigest, Bytes, Timestamp, Reply)> {
-        let Self { digest, stored, deadline, reply, .. } =
-            self.enter_stage(Stage::Appending, now)?;
-        Some((digest, stored, deadline, reply))
+    pub fn move_to_queue(self, queue: &mut KeyQueue<Reply, Arc<StreamProof>>, now: Timestamp) {
+        if let Some(Self { digest, stored, deadline, progress, reply }) =
+            self.enter_stage(Stage::Appending, now)
+        {
+            let leaf_hashes = progress.lock().abandoned_leaf_hashes.clone();
+            queue.adopt_request((digest, stored), leaf_hashes, deadline, reply, now);
+        }
     }
 
     /// `receiver` is that of the request's reply.
@@ -89,7 +94,7 @@ impl KeyedRequest {
                 });
             match outcome {
                 Err(AppendError::Rejected(rejection))
-                    if progress.lock().has_abandoned_submission
+                    if !progress.lock().abandoned_leaf_hashes.is_empty()
                         && !matches!(rejection, Rejection::KeyConflict { .. }) =>
                 {
                     Err(AppendError::Unknown(Error::RefusedAfterSending(rejection.to_string())))
@@ -112,8 +117,12 @@ impl KeyedRequest {
         Some(self)
     }
 
-    pub fn record_abandoned_submission(&self) {
-        self.progress.lock().has_abandoned_submission = true;
+    pub fn record_abandoned_leaf(&self, leaf_hash: Option<Digest>) {
+        self.progress.lock().abandoned_leaf_hashes.extend(leaf_hash);
+    }
+
+    pub fn has_sent_leaf(&self, leaf_hash: &Digest) -> bool {
+        self.progress.lock().abandoned_leaf_hashes.contains(leaf_hash)
     }
 
     pub fn send_outcome(self, outcome: Outcome) {

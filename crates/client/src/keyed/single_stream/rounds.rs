@@ -395,12 +395,9 @@ impl Rounds {
             )) => self.retried.extend(request.enter_stage(Stage::Waiting, read_time())),
             // It has given up a submission that the new epoch does not admit, and the entries after that.
             Err(
-                error @ (AppendError::Unknown(Error::Timeout { .. })
-                | AppendError::Rejected(Rejection::NotSent(Error::Timeout { .. }))),
+                AppendError::Unknown(Error::Timeout { .. })
+                | AppendError::Rejected(Rejection::NotSent(Error::Timeout { .. })),
             ) if read_time() < request.deadline => {
-                if matches!(error, AppendError::Unknown(_)) {
-                    request.record_abandoned_submission();
-                }
                 self.retried.extend(request.enter_stage(Stage::Waiting, read_time()))
             }
             Err(AppendError::Rejected(Rejection::NotSent(error))) => {

@@ -210,6 +210,20 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
         self.requests.insert(self.request_count, request);
     }
 
+    /// Like [`KeyQueue::push_request`], for an entry that a writer of format version 2 has sent with `leaf_hashes`.
+    pub fn adopt_request(
+        &mut self,
+        (digest, stored): (KeyDigest, Bytes),
+        leaf_hashes: Vec<Digest>,
+        deadline: Timestamp,
+        recipient: Recipient,
+        now: Timestamp,
+    ) {
+        self.push_request(digest, stored, deadline, recipient, now);
+        self.requests.get_mut(&self.request_count).expect("it was inserted").leaf_hashes =
+            leaf_hashes;
+    }
+
     /// A round takes the place of a writer's group, so an entry waits only once.
     pub fn set_group_interval(&mut self, interval: Duration) {
         self.pacing.suggested_interval = interval;
@@ -322,7 +336,8 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
             let Some(request) = self.requests.get(request_id) else { return false };
             let outcome = match commit {
                 Some(KeyedCommit { entry, .. }) if entry.payload == request.stored => {
-                    Ok(KeyedCommit { entry: entry.clone(), is_repeat: true })
+                    let is_repeat = !request.leaf_hashes.contains(&entry.leaf_hash);
+                    Ok(KeyedCommit { entry: entry.clone(), is_repeat })
                 }
                 Some(KeyedCommit { entry, is_repeat: false }) => {
                     Err(KeyError::KeyConflict { position: entry.position })

@@ -41,14 +41,12 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         if self.lookup.is_some() || !self.has_inadmissible_entry(0) {
             return;
         }
-        match self.get_last_deadline().filter(|_| self.is_conditional) {
+        if self.is_conditional && self.get_deadline().is_some() {
             // The caller finds out what has committed, and need not let the other entries wait.
-            Some(last_deadline) => self.handle_timeout(last_deadline),
-            None => {
-                self.lookup = Some(Lookup::EntriesFromHead);
-                self.pacing.record_refusal(Duration::ZERO, now);
-            }
+            return self.abandon_entries();
         }
+        self.lookup = Some(Lookup::EntriesFromHead);
+        self.pacing.record_refusal(Duration::ZERO, now);
     }
 
     /// Whether the first entry is inadmissible, and all earlier ones have their outcomes.

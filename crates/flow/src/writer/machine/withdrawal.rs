@@ -81,6 +81,25 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         self.keyed_head = Some(if may_be_own { KeyedHead::Unknown } else { KeyedHead::Taken });
     }
 
+    /// Ends a conditional writer's entries before their deadlines. Those that were sent get their leaf hashes.
+    pub(super) fn abandon_entries(&mut self) {
+        let Some(last_deadline) = self.get_last_deadline() else { return };
+        let first_sequence = self.head.next_sequence + self.expired_count as u64;
+        let leaf_hashes = Vec::from_iter(self.in_flight.iter().flat_map(|own| {
+            let ended_count = first_sequence.saturating_sub(own.submission.first_sequence());
+            own.submission.leaf_hashes().iter().copied().skip(ended_count as usize)
+        }));
+        let first_index = self.outcomes.len();
+        self.handle_timeout(last_deadline);
+        // Each entry gets one outcome, in the order of the sequence numbers.
+        for ((_, outcome), leaf_hash) in self.outcomes[first_index..].iter_mut().zip(leaf_hashes) {
+            if let Err(error @ EntryError::Unknown) = outcome {
+                let (cause, leaf_hash) = (WithdrawalCause::NewEpoch, Some(leaf_hash));
+                *error = EntryError::Withdrawn { cause, leaf_hash };
+            }
+        }
+    }
+
     /// No node accepts the read version of an ended epoch, or from format version 3 on a key without one.
     pub fn withdraw_outdated_entries(&mut self) {
         let (Some(committee), Some(first)) = (&self.committee, self.entries.front()) else {
@@ -91,7 +110,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
                 self.withdraw_submissions(0, WithdrawalCause::NewEpoch)
             }
             None if self.is_conditional && committee.find_keyed_streams().is_some() => {
-                self.get_last_deadline().into_iter().for_each(|it| self.handle_timeout(it))
+                self.abandon_entries()
             }
             _ => {}
         }
