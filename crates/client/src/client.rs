@@ -15,6 +15,7 @@ use crate::checkpoints::Checkpoints;
 use crate::clock::read_time;
 use crate::confirmation_state::ConfirmationState;
 use crate::connection::{ConnectionPool, Rpc, SilenceTimer};
+use crate::quorum::LookupDelays;
 use crate::read_lanes::ReadLanes;
 use crate::{Cluster, Error, Fork, NodeError, Signer};
 
@@ -62,6 +63,7 @@ pub(crate) struct ClientState {
     pub router: Router,
     pub read_lanes: ReadLanes,
     pub confirmation: Mutex<ConfirmationState>,
+    pub lookup_delays: Mutex<LookupDelays>,
     /// The open keyed writers, one per runtime. Their type depends on this one.
     pub keyed_writers: Mutex<Vec<(runtime::Id, Weak<dyn Any + Send + Sync>)>>,
     epoch_search_times: Mutex<BTreeMap<NodeId, Instant>>,
@@ -105,6 +107,7 @@ impl Client {
             is_linking: AtomicBool::new(false),
             read_lanes: ReadLanes::default(),
             confirmation: Mutex::default(),
+            lookup_delays: Mutex::default(),
             keyed_writers: Mutex::default(),
             epoch_search_times: Mutex::default(),
         }))

@@ -36,7 +36,7 @@ pub use ingress::{
 pub use refusal::{Refusal, RefusalReason};
 pub use request::{Request, RequestAction, RequestError, RequestOptions, Target};
 pub use router::Router;
-pub use timeouts::{MIN_PROBE_TIMEOUT, get_max_transfer_duration};
+pub use timeouts::{MIN_PROBE_TIMEOUT, SLOW_LATENCY, get_max_transfer_duration};
 pub use writer::{
     Backlog, EntryError, HeadRequest, InadmissibleEntry, KeyAction, KeyAnswer, KeyError, KeyQueue,
     KeyTally, KeyUse, KeyVerdict, KeyedCommit, LookupKind, ProvedEntry, QueueLimit, QueuedEntry,

@@ -183,8 +183,7 @@ impl Client {
                     .take(max_faulty + 1)
                     .collect()
             };
-            let answers =
-                self.collect_confirmations(None, max_faulty + 1, fetch_answer, record_answer);
+            let answers = self.collect_lookup_answers(max_faulty + 1, fetch_answer, record_answer);
             match self.run_in_epoch(committee.epoch(), answers).await {
                 Some(Ok(())) => return Ok(tally),
                 Some(Err(error)) if self.cluster().get_newest_epoch() == committee.epoch() => {

@@ -2,6 +2,7 @@
 
 use nuvale_types::{NodeId, Quorums};
 
+use super::confirmations::AnswerLength;
 use crate::client::Node;
 use crate::{Client, Error, NodeError};
 
@@ -50,7 +51,14 @@ impl Client {
             answers.push((node_id, answer));
             node_ids
         };
-        self.collect_confirmations(None, required_count, attempt, record_answer).await?;
+        self.collect_confirmations(
+            None,
+            AnswerLength::Short,
+            required_count,
+            attempt,
+            record_answer,
+        )
+        .await?;
         let (_, answer) = answers.pop().expect("required_count is above 0");
         for (node_id, _) in answers.iter().filter(|(_, other)| *other != answer) {
             tracing::warn!(%node_id, "the node's answer differs from the others'");

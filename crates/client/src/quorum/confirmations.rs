@@ -19,6 +19,14 @@ mod tests;
 /// How long the nodes that were asked may take before further ones are probed, within the retry budget.
 pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum AnswerLength {
+    /// Received bytes are no progress: they are padding, or belong to other responses.
+    Short,
+    /// A page, for example. A node that is sending is not replaced, because a second copy would share the link.
+    Long,
+}
+
 impl Client {
     /// Like [`Client::collect_answers`], and starts again if a new epoch may have removed the nodes that it asked.
     pub(crate) async fn confirm_with_other_nodes<
@@ -27,12 +35,13 @@ impl Client {
     >(
         &self,
         origin: NodeId,
+        length: AnswerLength,
         attempt: impl Fn(Node) -> Attempt,
         mut record_answer: impl FnMut(NodeId, T),
     ) -> Result<(), Error> {
         loop {
             let epoch = self.cluster().get_committee().epoch();
-            match self.collect_answers(Some(origin), &attempt, &mut record_answer).await {
+            match self.collect_answers(Some(origin), length, &attempt, &mut record_answer).await {
                 Err(error @ Error::Fork(_)) => return Err(error),
                 Err(_) if self.cluster().get_committee().epoch() > epoch => {}
                 result => return result,
@@ -45,11 +54,12 @@ impl Client {
     pub(crate) async fn collect_answers<T, Attempt: Future<Output = Result<T, NodeError>>>(
         &self,
         origin: Option<NodeId>,
+        length: AnswerLength,
         attempt: impl Fn(Node) -> Attempt,
         record_answer: impl FnMut(NodeId, T),
     ) -> Result<(), Error> {
         let committee = self.cluster().get_committee();
-        let answers = self.poll_known_voters(origin, attempt, record_answer);
+        let answers = self.poll_known_voters(origin, length, attempt, record_answer);
         self.require_current_voters(&committee, answers).await
     }
 
@@ -57,6 +67,7 @@ impl Client {
     pub(crate) async fn poll_known_voters<T, Attempt: Future<Output = Result<T, NodeError>>>(
         &self,
         origin: Option<NodeId>,
+        length: AnswerLength,
         attempt: impl Fn(Node) -> Attempt,
         mut record_answer: impl FnMut(NodeId, T),
     ) -> Result<(), Error> {
@@ -67,7 +78,7 @@ impl Client {
             node_ids.push(node_id);
             node_ids.clone()
         };
-        self.collect_confirmations(origin, required_count, attempt, record_answer).await
+        self.collect_confirmations(origin, length, required_count, attempt, record_answer).await
     }
 
     /// The nodes that [`Client::collect_answers`] would ask first. Returns `None` if `committee` has been replaced.
@@ -76,7 +87,7 @@ impl Client {
         committee: &Committee,
         origin: NodeId,
     ) -> Option<Vec<NodeId>> {
-        let mut node_ids = self.list_confirming_nodes(Some(origin));
+        let mut node_ids = self.list_confirming_nodes(Some(origin), |_| Duration::ZERO);
         node_ids.truncate(count_required_answers(committee, Some(origin)));
         (self.cluster().get_committee().epoch() == committee.epoch()).then_some(node_ids)
     }
@@ -86,10 +97,26 @@ impl Client {
     pub(crate) async fn collect_confirmations<T, Attempt: Future<Output = Result<T, NodeError>>>(
         &self,
         origin: Option<NodeId>,
+        length: AnswerLength,
+        required_count: usize,
+        attempt: impl Fn(Node) -> Attempt,
+        record_answer: impl FnMut(NodeId, T) -> Vec<NodeId>,
+    ) -> Result<(), Error> {
+        let candidates = self.list_confirming_nodes(origin, |_| Duration::ZERO);
+        self.ask_candidates(candidates, length, required_count, attempt, record_answer)
+            .await
+            .map(drop)
+    }
+
+    /// Like [`Client::collect_confirmations`], in the order of `candidates`. Returns the nodes that agree.
+    pub(super) async fn ask_candidates<T, Attempt: Future<Output = Result<T, NodeError>>>(
+        &self,
+        candidates: Vec<NodeId>,
+        length: AnswerLength,
         required_count: usize,
         attempt: impl Fn(Node) -> Attempt,
         mut record_answer: impl FnMut(NodeId, T) -> Vec<NodeId>,
-    ) -> Result<(), Error> {
+    ) -> Result<Vec<NodeId>, Error> {
         let (failure_sender, mut failed_nodes) = mpsc::unbounded_channel();
         let (attempt, failure_sender) = (&attempt, &failure_sender);
         let ask_node = |node_id| async move {
@@ -98,7 +125,7 @@ impl Client {
             let attempt = |node| attempt(node).inspect_err(report_failure);
             (node_id, self.retry_on_node(node_id, attempt).await)
         };
-        let mut candidates = self.list_confirming_nodes(origin).into_iter().peekable();
+        let mut candidates = candidates.into_iter().peekable();
         let (mut requests, mut last_error) = (FuturesUnordered::new(), Error::NoAgreement);
         // A node that has failed is retried, and no longer counted on.
         let (mut awaited_nodes, mut agreeing_nodes) = (BTreeSet::new(), Vec::new());
@@ -140,7 +167,7 @@ impl Client {
                     continue;
                 }
                 () = &mut timeout => {
-                    let is_sending = |id: &&NodeId| read_time() < transfer_deadline && self.is_receiving_from(**id);
+                    let is_sending = |id: &&NodeId| length == AnswerLength::Long && read_time() < transfer_deadline && self.is_receiving_from(**id);
                     let probe_count = missing_count.saturating_sub(awaited_nodes.iter().filter(is_sending).count());
                     let has_budget = |id: &NodeId| self.cluster().health().try_take_retry(*id, read_time());
                     for node_id in std::iter::from_fn(|| candidates.next_if(has_budget)).take(probe_count) {
@@ -155,13 +182,18 @@ impl Client {
         awaited_nodes
             .into_iter()
             .for_each(|node_id| self.0.connections.discard_connection(node_id));
-        self.0.confirmation.lock().responsive_nodes = agreeing_nodes;
-        Ok(())
+        self.0.confirmation.lock().responsive_nodes.clone_from(&agreeing_nodes);
+        Ok(agreeing_nodes)
     }
 
     /// The voting nodes other than `origin`: the responsive ones, then those from `origin` or the client's
     /// default node on. Slow ones, and those in which any client of the process has found a fault, come last.
-    fn list_confirming_nodes(&self, origin: Option<NodeId>) -> Vec<NodeId> {
+    /// Apart from those, a lower result of `get_delay` takes precedence.
+    pub(super) fn list_confirming_nodes(
+        &self,
+        origin: Option<NodeId>,
+        get_delay: impl Fn(NodeId) -> Duration,
+    ) -> Vec<NodeId> {
         let (committee, health, now) =
             (self.cluster().get_committee(), self.cluster().health(), read_time());
         let voters = &committee.configuration().nodes;
@@ -173,7 +205,7 @@ impl Client {
         let responsive_nodes = &self.0.confirmation.lock().responsive_nodes;
         node_ids.sort_by_cached_key(|id| {
             let is_avoided = (health.has_fault(*id, now), slow_nodes.contains(id));
-            (is_avoided, !responsive_nodes.contains(id), *id < first_id)
+            (is_avoided, get_delay(*id), !responsive_nodes.contains(id), *id < first_id)
         });
         node_ids
     }

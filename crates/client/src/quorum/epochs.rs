@@ -7,6 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use nuvale_api::proto::GetStatusRequest;
 
+use super::confirmations::AnswerLength;
 use crate::client::Node;
 use crate::{Client, Error, NodeError};
 
@@ -71,8 +72,14 @@ impl Client {
     async fn fetch_epochs_from_ready_nodes(&self) -> Result<(), Error> {
         loop {
             let committee = self.cluster().get_committee();
-            let result =
-                self.collect_answers(None, Node::fetch_epochs_after_commit, |_, ()| {}).await;
+            let result = self
+                .collect_answers(
+                    None,
+                    AnswerLength::Long,
+                    Node::fetch_epochs_after_commit,
+                    |_, ()| {},
+                )
+                .await;
             if self.cluster().get_committee().epoch() == committee.epoch() {
                 return result;
             }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use nuvale_types::NodeId;
 use tokio::time::Instant;
 
+use super::confirmations::AnswerLength;
 use crate::Client;
 use crate::client::Node;
 
@@ -25,7 +26,14 @@ impl Client {
         state.last_lag_check_time = Some(now);
         let client = self.clone();
         tokio::spawn(async move {
-            client.collect_answers(Some(origin), Node::fetch_newest_certificate, |_, _| {}).await
+            client
+                .collect_answers(
+                    Some(origin),
+                    AnswerLength::Long,
+                    Node::fetch_newest_certificate,
+                    |_, _| {},
+                )
+                .await
         });
     }
 }

@@ -12,8 +12,10 @@ mod confirmations;
 mod current_epoch;
 mod epochs;
 mod lag_check;
+mod lookup_delays;
 mod rounds;
 mod voters;
 
-pub(crate) use self::confirmations::CONFIRMATION_TIMEOUT;
+pub(crate) use self::confirmations::{AnswerLength, CONFIRMATION_TIMEOUT};
+pub(crate) use self::lookup_delays::LookupDelays;
 pub(crate) use self::rounds::QuorumAccess;

@@ -17,6 +17,7 @@ use super::page_length::is_short_page;
 use super::query::{PageRequest, Query, VerifiedPage};
 use crate::client::Node;
 use crate::clock::read_time;
+use crate::quorum::AnswerLength;
 use crate::{Client, Error, NodeError, TrustedCheckpoint};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -173,7 +174,9 @@ impl Query for LeafQuery {
             let held_leaves = &page.leaves.clone();
             let read = |node| query.reread_page(node, held_leaves);
             client
-                .confirm_with_other_nodes(origin, read, |_, other| merge_pages(&mut page, other))
+                .confirm_with_other_nodes(origin, AnswerLength::Long, read, |_, other| {
+                    merge_pages(&mut page, other)
+                })
                 .await?;
         }
         Ok(page)

@@ -16,6 +16,7 @@ use super::page_length::is_short_page;
 use crate::client::Node;
 use crate::clock::read_time;
 use crate::confirmation_state::ReachabilityProbe;
+use crate::quorum::AnswerLength;
 use crate::{Client, CommittedEntry, NodeError};
 
 /// A certificate is this close to its entry's block time, unless an outage interrupted the append.
@@ -155,6 +156,7 @@ impl Client {
                 let deadline = Instant::now() + MAX_CONFIRMATION_DURATION;
                 let request = client.poll_known_voters(
                     Some(origin),
+                    AnswerLength::Long,
                     Node::fetch_newest_certificate,
                     |_, _| {},
                 );
@@ -225,7 +227,7 @@ impl Client {
                 }
             }
         };
-        let confirm = self.poll_known_voters(Some(origin), read, record_page);
+        let confirm = self.poll_known_voters(Some(origin), AnswerLength::Long, read, record_page);
         let mut pending_receiver = pending_ids.subscribe();
         let is_confirmed = tokio::select! {
             biased;

@@ -15,6 +15,7 @@ use super::query::{PageRequest, Query, VerifiedPage};
 use super::timeliness::verify_timeliness;
 use super::times::require_size;
 use crate::client::Node;
+use crate::quorum::AnswerLength;
 use crate::{Client, Error, NodeError, TrustedCheckpoint};
 
 /// **Completeness.** A page proves that its entries match, and have distinct positions in its range. Of its
@@ -241,7 +242,7 @@ impl SelectionQuery {
         let fetch_count = |node| self.fetch_count(node, positions.clone(), entry_count + 1);
         let mut is_disputed = false;
         client
-            .confirm_with_other_nodes(origin, fetch_count, |_, count| {
+            .confirm_with_other_nodes(origin, AnswerLength::Short, fetch_count, |_, count| {
                 is_disputed |= count > entry_count
             })
             .await?;

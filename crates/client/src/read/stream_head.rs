@@ -14,6 +14,7 @@ use nuvale_types::{StreamHead, StreamKey};
 
 use super::entry_query::CertificateChoice;
 use crate::client::Node;
+use crate::quorum::AnswerLength;
 use crate::quorum::QuorumAccess;
 use crate::{Client, Error, NodeError, TrustedCheckpoint};
 
@@ -70,7 +71,8 @@ impl Client {
     /// quorum only if the voters disagree about one without a proof.
     pub(crate) async fn fetch_keyed_head(&self, stream: StreamKey) -> Result<StreamHead, Error> {
         let (read, mut answers) = (|node: Node| node.read_short_head(stream, 0), Vec::new());
-        self.poll_known_voters(None, read, |_, answer| answers.push(answer)).await?;
+        self.poll_known_voters(None, AnswerLength::Long, read, |_, answer| answers.push(answer))
+            .await?;
         let head = select_head(&answers, answers.len());
         match answers.iter().all(|it| it.head.next_sequence <= head.next_sequence) {
             true => Ok(head),
@@ -153,8 +155,11 @@ impl Client {
         let committee = self.cluster().get_committee();
         let (origin, answer) = self.retry_for_stream(stream.stream_id, read_with_origin).await?;
         let (mut answers, epoch) = (vec![answer], self.cluster().get_committee().epoch());
-        let result =
-            self.collect_answers(Some(origin), read, |_, answer| answers.push(answer)).await;
+        let result = self
+            .collect_answers(Some(origin), AnswerLength::Long, read, |_, answer| {
+                answers.push(answer)
+            })
+            .await;
         // A client that only appends has no further use for them.
         self.0
             .connections

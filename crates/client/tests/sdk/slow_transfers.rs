@@ -9,7 +9,8 @@ use nuvale_client::{ClientOptions, PendingAppend, StreamOptions, StreamWriter, T
 use nuvale_types::{NodeId, Position, StreamId, StreamKey};
 use parking_lot::Mutex;
 
-use crate::mock::{Behavior, MockCluster, STREAM, build_payloads};
+use crate::keyed_requests::{LONG_TIMEOUT, PAYLOAD, build_envelope};
+use crate::mock::{Behavior, KEYED_VERSIONS, MockCluster, STREAM, build_payloads};
 
 #[tokio::test]
 async fn a_follower_with_a_short_timeout_leaves_a_node_that_is_cut_off() {
@@ -448,4 +449,31 @@ async fn a_failed_repetition_does_not_cancel_a_slow_request() {
         mock.set_behavior(0, Behavior::HidePositionsWithoutArchive(vec![]));
     };
     tokio::join!(client.read_stream(STREAM, 0, 1), refuse_later_requests).0.unwrap();
+}
+
+/// The client cannot tell the bytes of other responses from the padding of an answer.
+#[tokio::test]
+async fn a_node_that_keeps_sending_bytes_does_not_stall_a_key_lookup() {
+    for version in KEYED_VERSIONS {
+        let mock = MockCluster::start_with_version(version, 4).await;
+        commit_large_page(&mock, STREAM.stream_id);
+        mock.set_behavior(0, Behavior::WithholdKeyAnswers);
+        let (pinned_node, timeout) = (Some(NodeId(0)), LONG_TIMEOUT);
+        let client =
+            mock.build_client_with(ClientOptions { pinned_node, timeout, ..Default::default() });
+        client.read(Position(0), 1, 0).await.unwrap();
+        let read_continuously = async {
+            loop {
+                client.read(Position(0), 1, 0).await.unwrap();
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let (writer, envelope) = (client.open_keyed_writer().await.unwrap(), build_envelope(0));
+        let append =
+            tokio::time::timeout(Duration::from_secs(60), writer.append(&envelope, PAYLOAD));
+        tokio::select! {
+            result = append => assert!(!result.expect("the lookup has stalled").unwrap().is_repeat),
+            never = read_continuously => never,
+        }
+    }
 }

@@ -11,6 +11,7 @@ use nuvale_types::{StreamHead, StreamKey};
 use parking_lot::Mutex;
 
 use crate::client::Node;
+use crate::quorum::AnswerLength;
 use crate::{Client, Error, NodeError};
 
 /// Exactly which of the requested keys the stream has up to `head`.
@@ -60,7 +61,15 @@ impl Client {
                     _ => left == right,
                 };
                 let record_answer = |_, answer| answers.push(answer);
-                match self.collect_answers(None, |node| fetch(node, length), record_answer).await {
+                match self
+                    .collect_answers(
+                        None,
+                        AnswerLength::Short,
+                        |node| fetch(node, length),
+                        record_answer,
+                    )
+                    .await
+                {
                     Err(_) if self.cluster().get_committee().epoch() > epoch => min_length,
                     Err(error) => return Err(error),
                     Ok(()) if answers.array_windows().all(agrees) => {

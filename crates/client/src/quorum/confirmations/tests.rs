@@ -43,7 +43,10 @@ async fn confirm_answer(
         node_ids.push(node_id);
         node_ids.clone()
     };
-    client.collect_confirmations(Some(NodeId(0)), 2, attempt, record_answer).await.unwrap();
+    client
+        .collect_confirmations(Some(NodeId(0)), AnswerLength::Long, 2, attempt, record_answer)
+        .await
+        .unwrap();
     (asked_ids.lock().iter().copied().collect(), started_at.elapsed())
 }
 
@@ -74,7 +77,10 @@ async fn find_timeout_cause(refusal_count: usize) -> Arc<NodeError> {
         has_answer.then_some(()).ok_or(NodeError::Unavailable("the range is open".into()))
     };
     let client = build_client_with_timeout(Duration::from_secs(3));
-    match client.collect_confirmations(Some(NodeId(0)), 2, attempt, |id, ()| vec![id]).await {
+    match client
+        .collect_confirmations(Some(NodeId(0)), AnswerLength::Long, 2, attempt, |id, ()| vec![id])
+        .await
+    {
         Err(Error::Timeout { cause, .. }) => cause,
         result => panic!("expected a timeout, got {result:?}"),
     }
@@ -98,4 +104,50 @@ async fn a_silent_node_costs_one_timeout_and_keeps_no_connection() {
     assert_eq!(confirm_answer(&client, &[], &[2]).await, (vec![1, 2, 3], CONFIRMATION_TIMEOUT));
     assert_eq!(channel.strong_count(), 0);
     assert_eq!(confirm_answer(&client, &[], &[2]).await, (vec![1, 3], Duration::ZERO));
+}
+
+/// Runs 100 lookups. `get_latency_ms` receives a node's ID and the lookup's index. Node `lying_id` agrees with no other.
+/// Returns the number of requests to each node.
+async fn count_lookup_requests(
+    get_latency_ms: impl Fn(usize, usize) -> u64,
+    lying_id: Option<NodeId>,
+) -> [usize; 7] {
+    let (client, request_counts) = (build_client(), Mutex::new([0; 7]));
+    for lookup_index in 0..100 {
+        let attempt = |node: Node| {
+            request_counts.lock()[usize::from(node.id.0)] += 1;
+            let latency = Duration::from_millis(get_latency_ms(node.id.0.into(), lookup_index));
+            async move {
+                tokio::time::sleep(latency).await;
+                Ok(())
+            }
+        };
+        let mut node_ids = Vec::new();
+        let record_answer = |node_id, ()| {
+            node_ids.extend(Some(node_id).filter(|id| Some(*id) != lying_id));
+            node_ids.clone()
+        };
+        client.collect_lookup_answers(3, attempt, record_answer).await.unwrap();
+    }
+    request_counts.into_inner()
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookups_leave_nodes_that_answer_just_before_the_timeout() {
+    let counts = count_lookup_requests(|id, _| [240, 1, 200, 1, 1, 1, 1][id], None).await;
+    assert_eq!(counts, [1, 100, 1, 99, 99, 0, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookups_keep_their_nodes_despite_short_stalls_and_a_slow_link() {
+    let get_latency_ms = |id, index| 150 + id as u64 + 80 * u64::from(index % 30 == 10 * id);
+    assert_eq!(count_lookup_requests(get_latency_ms, None).await, [100, 100, 100, 0, 0, 0, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookups_prefer_far_nodes_to_silent_and_lying_ones() {
+    let get_latency_ms = |id, _| [1, 1, 5000, 80, 80, 160, 160][id];
+    let counts = count_lookup_requests(get_latency_ms, Some(NodeId(1))).await;
+    assert_eq!(counts[..3], [100, 1, 1]);
+    assert!(counts[5] + counts[6] < 10, "{counts:?}");
 }

@@ -87,6 +87,8 @@ pub enum Behavior {
     InventKeyUses,
     /// Names each key's first use, even an expired one.
     NameFirstKeyUses,
+    /// Never answers a lookup of keys.
+    WithholdKeyAnswers,
     /// Cannot tell whether any key has a use.
     LackKeyIndex,
     /// Refuses to read own entries below this position, as if they were in an unreachable archive.

@@ -310,6 +310,9 @@ impl Ledger for MockService {
         request: Request<LookUpKeysRequest>,
     ) -> Answer<LookUpKeysResponse> {
         self.0.key_lookup_count.fetch_add(1, Ordering::Relaxed);
+        if let Behavior::WithholdKeyAnswers = self.get_behavior() {
+            std::future::pending::<()>().await;
+        }
         let (request, behavior) = (request.into_inner(), self.get_behavior());
         let ledger = self.get_ledger()?;
         if ledger.lock().get_size() < request.min_size {
@@ -319,6 +322,9 @@ impl Ledger for MockService {
     }
 
     async fn find_keys(&self, request: Request<FindKeysRequest>) -> Answer<FindKeysResponse> {
+        if let Behavior::WithholdKeyAnswers = self.get_behavior() {
+            std::future::pending::<()>().await;
+        }
         let mut request = request.into_inner();
         request.is_length_exact |= matches!(self.get_behavior(), Behavior::OutdateKeys);
         self.0.key_lookup_count.fetch_add(1, Ordering::Relaxed);
