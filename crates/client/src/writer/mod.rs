@@ -33,6 +33,7 @@ use self::event_loop::TaskHandle;
 use self::inbox::{Admission, Inbox, Recipient};
 pub(crate) use self::keyed_link::KeyedOutcomes;
 pub(crate) use self::keyed_sender::KeyedSender;
+use crate::client::Node;
 use crate::clock::read_time;
 use crate::{AppendError, Client, CommittedEntry, Error};
 
@@ -149,6 +150,14 @@ impl Client {
 
     /// Why no entry of `stream` can commit, if enough nodes confirm that. An entry that was sent before may still commit.
     async fn find_permanent_append_error(&self, stream: StreamKey) -> Option<Error> {
+        // Other nodes answer a keyed writer's lookups, so it has not yet asked the only node that it may send to.
+        if self.is_pinned()
+            && self.cluster().get_committee().is_keyed_stream(stream.stream_id)
+            && let Err(error @ Error::Refused { .. }) =
+                Box::pin(self.retry(Node::fetch_epochs)).await
+        {
+            return Some(error);
+        }
         let find_error = async {
             self.refresh_epochs().await?;
             self.get_appending_member_id().await?;
