@@ -111,7 +111,7 @@ The group interval has its own entry. For the others, two clusters of 13 machine
 
 - **Whole runs cannot resolve less than about 25%.** One program's p50 ranged from 30 to 50 ms within seven minutes on the same machines. Only turns within a run reach 5%.
 - **The fetch** (the commit "Fetch an origin's late batches from a voter, in turns") needs no timer, which had been [the earlier attempt's](starved-machines.md#one-slow-connection) weakness. It asks a voter whose own batch for that block has arrived,
-  so that link is known to work, and it spends a 32nd of the received bytes at most. It raised the fetched batches from 6 a second to between 33 and 70. The share of appends whose origin waited over 25 ms to validate fell from 0.28% to 0.09% in one cluster, and rose from 0.96% to 1.52% in the other.
+  so that link is known to work, and it spends a 32nd of the received bytes at most. It raised the fetched batches from 6 a second to between 33 and 70. At the first vote, the share of appends whose origin waited over 25 ms to validate fell from 0.28% to 0.09% in one cluster, and rose from 0.96% to 1.52% in the other.
   The slow link also delays votes, and the appends behind it are only a part of the slowest 1%.
 - **Hedges and moves help.** I had suspected that a move which begins 100 ms into a stall of 200 ms only adds handshakes.
 - **Faster shedding** doubled the p99 of the three seconds before the fault in all four pairs. I guess that a node which is slow for a moment then moves hundreds of writers.
