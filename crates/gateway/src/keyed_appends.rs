@@ -104,12 +104,19 @@ async fn prepare_writer<'gateway>(
 ) -> Result<&'gateway KeyedWriter, ApiError> {
     // A single entry gets the same checks from the writer.
     if entries.len() > 1 {
-        gateway.client.confirm_epochs().await?;
-        let mut check = InputCheck::new(&gateway.client, EntryIdentity::Key);
-        for (index, (envelope, payload)) in (0..).zip(entries) {
-            check.push_entry(index, envelope, payload.clone()).await?;
-        }
-        check.decide_entries().await?;
+        let check_entries = async {
+            gateway.client.confirm_epochs().await?;
+            let mut check = InputCheck::new(&gateway.client, EntryIdentity::Key);
+            for (index, (envelope, payload)) in (0..).zip(entries) {
+                check.push_entry(index, envelope, payload.clone()).await?;
+            }
+            Ok::<_, ApiError>(check.decide_entries().await?)
+        };
+        let list_keys = || {
+            let keys = entries.iter().filter_map(|(envelope, _)| envelope.idempotency_key.clone());
+            Vec::from_iter(keys).into_iter()
+        };
+        gateway.client.check_unless_repeated(list_keys, check_entries).await.transpose()?;
     }
     Ok(gateway.keyed_writer.get_or_try_init(|| gateway.client.open_keyed_writer()).await?)
 }

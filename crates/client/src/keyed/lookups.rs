@@ -7,7 +7,7 @@ use std::time::UNIX_EPOCH;
 use bytes::Bytes;
 use nuvale_api::{encode_hashes, proto};
 use nuvale_flow::limits::{CATCH_UP_WAIT, LOOKUP_RETRY_DELAY};
-use nuvale_flow::{KeyAnswer, KeyTally, KeyVerdict, LookupKind, get_min_read_size};
+use nuvale_flow::{KeyAnswer, KeyTally, LookupKind, get_min_read_size};
 use nuvale_types::envelope::{KeyDigest, MAX_LOOKUP_KEYS};
 use nuvale_types::{Committee, Position};
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use super::shared::SharedQueue;
 use crate::admission::AdmissionVerdict;
 use crate::client::Node;
 use crate::clock::read_time;
-use crate::quorum::QuorumAccess;
+use crate::quorum::{CONFIRMATION_TIMEOUT, QuorumAccess};
 use crate::{Client, Error, NodeError};
 
 /// Performs a `KeyAction::LookUp`.
@@ -75,6 +75,34 @@ impl Client {
         Ok(self.find_repeated_keys(&digests).await?.iter().map(Option::is_some).collect())
     }
 
+    /// Returns the result of `check`, which an input needs only if it has a new key. If that is slow, as without a
+    /// quorum, it returns `None` once `max_faulty + 1` nodes have found each of the input's keys.
+    pub async fn check_unless_repeated<T, Keys: Iterator<Item = String>>(
+        &self,
+        list_keys: impl FnOnce() -> Keys,
+        check: impl Future<Output = T>,
+    ) -> Option<T> {
+        let find_all_keys = async {
+            sleep(CONFIRMATION_TIMEOUT).await;
+            self.cluster().get_committee().find_keyed_streams()?;
+            let member_id = self.get_member_id().await.ok()?;
+            let mut digests = list_keys().map(move |key| KeyDigest::compute(member_id, &key));
+            loop {
+                let digests = Vec::from_iter(digests.by_ref().take(MAX_LOOKUP_KEYS));
+                if digests.is_empty() {
+                    return Some(());
+                }
+                let tally = self.decide_keys(&digests, 0).await.ok()?;
+                (0..digests.len() as u32).all(|index| tally.is_used(index)).then_some(())?;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = Box::pin(check) => Some(result),
+            Some(()) = Box::pin(find_all_keys) => None,
+        }
+    }
+
     /// Like [`Client::find_committed_keys`], with a verdict for each committed key.
     pub(crate) async fn find_repeated_keys(
         &self,
@@ -93,10 +121,9 @@ impl Client {
         for digests in digests.chunks(MAX_LOOKUP_KEYS) {
             let key_indexes = 0..digests.len() as u32;
             let tally = self.decide_keys(digests, min_size).await?;
-            let is_used =
-                |index| matches!(tally.find_verdict(index), Some(KeyVerdict::Used { .. }));
-            verdicts
-                .extend(key_indexes.map(|it| is_used(it).then_some(AdmissionVerdict::RepeatedKey)));
+            verdicts.extend(
+                key_indexes.map(|it| tally.is_used(it).then_some(AdmissionVerdict::RepeatedKey)),
+            );
         }
         Ok(verdicts)
     }

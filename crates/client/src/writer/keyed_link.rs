@@ -14,12 +14,13 @@ use crate::{Client, Error};
 
 const HEAD_RETRY_DELAY: Duration = Duration::from_millis(100);
 
+type Outcome = Result<ProvedEntry<Arc<StreamProof>>, EntryError>;
 type FlowWriter = Writer<Recipient, Arc<StreamProof>>;
 
 /// The outcomes of one response or timeout.
 pub(crate) struct KeyedOutcomes<'cause> {
     /// With the IDs of their requests.
-    pub outcomes: Vec<(u64, Result<ProvedEntry<Arc<StreamProof>>, EntryError>)>,
+    pub outcomes: Vec<(u64, Outcome)>,
     pub group_interval: Duration,
     /// Explains a timeout.
     pub get_cause: &'cause mut dyn FnMut() -> Error,

@@ -1,6 +1,7 @@
 //! The keyed writer of format version 3, against lying nodes, other writers and changes of the configuration.
 
 use std::collections::BTreeSet;
+use std::future::pending;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -304,4 +305,33 @@ async fn lookups_wait_for_nodes_that_are_loading_their_indexes() {
     let search = client.find_committed_keys(["0", "1"].map(String::from));
     let (is_committed, (), ()) = tokio::join!(search, repeat_keys(&writer, 0..1), load_indexes);
     assert_eq!(is_committed.unwrap(), [true, false]);
+}
+
+#[tokio::test]
+async fn a_key_that_another_writer_commits_gets_its_receipt_while_the_member_is_refused() {
+    let mock = start_mock(4).await;
+    mock.set_all_behaviors(&Behavior::Refuse(RefusalReason::Overloaded));
+    let writer = open_writer(&mock).await;
+    let commit_key = async {
+        wait_for_submission(&mock).await;
+        commit_keys(&mock, 0..1);
+    };
+    tokio::join!(repeat_keys(&writer, 0..1), commit_key);
+}
+
+#[tokio::test]
+async fn only_an_input_with_a_new_key_waits_for_its_check() {
+    let mock = start_mock(4).await;
+    commit_keys(&mock, 0..2);
+    let client = build_client(&mock, LONG_TIMEOUT);
+    let list_keys = |count: usize| move || (0..count).map(|key| key.to_string());
+    assert_eq!(client.check_unless_repeated(list_keys(2), pending::<()>()).await, None);
+    let lookup_count = mock.count_key_lookups();
+    let check = async {
+        while mock.count_key_lookups() < lookup_count + 2 {
+            sleep(Duration::from_millis(5)).await;
+        }
+        sleep(Duration::from_millis(200)).await;
+    };
+    assert_eq!(client.check_unless_repeated(list_keys(3), check).await, Some(()));
 }

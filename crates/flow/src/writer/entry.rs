@@ -133,6 +133,7 @@ pub enum WithdrawalCause {
     KeyConflict,
     SequenceConflict,
     NewEpoch,
+    Overload,
 }
 
 pub type Outcome<Recipient, Proof> = (Recipient, Result<ProvedEntry<Proof>, EntryError>);

@@ -3,6 +3,8 @@
 //! They follow the order of the input. If a retry's list has changed, a committed payment can get an unused key.
 //! So no unused key is appended until the committed ones are known to have the same entries.
 
+use std::ops::Range;
+
 use anyhow::{Context, bail};
 use futures::future::try_join_all;
 use nuvale_client::{AppendError, Client, Envelope, KeyedWriter, Rejection};
@@ -20,6 +22,8 @@ pub struct KeyList {
     envelope: Envelope,
     /// By index, as of before this command.
     committed: Option<Vec<bool>>,
+    /// Of the input, unless that is a pipe with lines.
+    entry_count: Option<u64>,
 }
 
 pub fn build_envelope(first: &Envelope, index: u64) -> Envelope {
@@ -28,28 +32,40 @@ pub fn build_envelope(first: &Envelope, index: u64) -> Envelope {
     Envelope { idempotency_key: first.idempotency_key.as_ref().map(add_suffix), ..first.clone() }
 }
 
+pub fn iter_keys(first: &Envelope, indexes: Range<u64>) -> impl Iterator<Item = String> {
+    indexes.filter_map(|index| build_envelope(first, index).idempotency_key)
+}
+
 impl KeyList {
-    pub fn new(client: &Client, envelope: &Envelope) -> Self {
-        Self { client: client.clone(), envelope: envelope.clone(), committed: None }
+    pub fn new(client: &Client, envelope: &Envelope, entry_count: Option<u64>) -> Self {
+        Self { client: client.clone(), envelope: envelope.clone(), committed: None, entry_count }
     }
 
     /// Looks up at least `min_count` keys, and continues while the last ones have a committed one.
     async fn fetch_committed_keys(&mut self, min_count: u64) -> anyhow::Result<&[bool]> {
         if self.committed.is_none() {
+            self.committed = Some(self.search_keys(min_count).await?);
+        }
+        Ok(self.committed.as_deref().unwrap_or_default())
+    }
+
+    async fn search_keys(&self, min_count: u64) -> anyhow::Result<Vec<bool>> {
+        let search = async {
             let (mut committed, mut indexes) = (Vec::new(), 0..min_count + PROBE_LENGTH);
             loop {
-                let keys = indexes
-                    .clone()
-                    .filter_map(|it| build_envelope(&self.envelope, it).idempotency_key);
+                let keys = iter_keys(&self.envelope, indexes.clone());
                 committed.extend(self.client.find_committed_keys(keys).await?);
                 if !committed[(indexes.end - PROBE_LENGTH) as usize..].contains(&true) {
                     break;
                 }
                 indexes = indexes.end..2 * indexes.end;
             }
-            self.committed = Some(committed);
-        }
-        Ok(self.committed.as_deref().unwrap_or_default())
+            anyhow::Ok(committed)
+        };
+        let Some(count) = self.entry_count else { return search.await };
+        let list_keys = || iter_keys(&self.envelope, 0..count);
+        let result = self.client.check_unless_repeated(list_keys, search).await;
+        result.unwrap_or_else(|| Ok(vec![true; count as usize]))
     }
 
     /// Whether the entry at `index` is new and follows a repeat, whose outcome it must await.

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 
 use super::input::{Input, Payload, is_regular_file};
-use super::key_list::{KeyList, build_envelope};
+use super::key_list::{KeyList, build_envelope, iter_keys};
 use super::{ENTRY_OVERHEAD_BYTES, MAX_PENDING_BYTES, QueueItem, convert_append_error};
 use crate::exit::ClassifyError;
 use crate::input_file::open_input;
@@ -49,9 +49,11 @@ pub async fn number_entries(
             build_envelope(&envelope, index)
         })
     };
-    let entry_count = check_in_current_epoch(client, check_files).await?;
-    let mut list = KeyList::new(client, &envelope);
+    let list_keys = |count| iter_keys(&envelope, 0..count);
+    let entry_count = check_in_current_epoch(client, list_keys, check_files).await?;
     let is_list = entry_count > 1 || matches!(input, Input::Lines(_));
+    let known_count = if is_list { input.is_regular().then_some(entry_count) } else { Some(1) };
+    let mut list = KeyList::new(client, &envelope, known_count);
     let payloads = if !is_list {
         let check = list.check_single_file(writer, input.into_payloads()?);
         check.await.context("nothing was appended")?
@@ -68,16 +70,25 @@ pub async fn number_entries(
     Ok((Box::new(entries), list))
 }
 
-/// `check_input` returns the number of entries. Several must not commit in part, so their epoch is confirmed.
-async fn check_in_current_epoch<Check: Future<Output = anyhow::Result<u64>>>(
+/// `check_input` returns the number of entries. Several must not commit in part, so their epoch is confirmed,
+/// unless all keys that `list_keys` returns for that number are committed.
+async fn check_in_current_epoch<
+    Keys: Iterator<Item = String>,
+    Check: Future<Output = anyhow::Result<u64>>,
+>(
     client: &Client,
+    list_keys: impl FnOnce(u64) -> Keys,
     check_input: impl Fn() -> Check,
 ) -> anyhow::Result<u64> {
     let epoch = client.cluster().get_committee().epoch();
     let entry_count = check_input().await?;
     if entry_count > 1 {
-        let result = client.confirm_epochs().await;
-        result.context("cannot confirm the configuration, so this command sent no entry")?;
+        let result =
+            client.check_unless_repeated(|| list_keys(entry_count), client.confirm_epochs());
+        result
+            .await
+            .transpose()
+            .context("cannot confirm the configuration, so this command sent no entry")?;
         if client.cluster().get_committee().epoch() > epoch {
             check_input().await?;
         }
@@ -102,7 +113,13 @@ pub async fn read_records(client: &Client, path: PathBuf) -> anyhow::Result<Keye
         Ok(entry_count)
     };
     if is_regular_file(&path) {
-        check_in_current_epoch(client, check_records).await?;
+        // No entry has the empty key, which stands for each record that cannot be read again.
+        let list_keys = |count| {
+            let records = parse_records(&path).into_iter().flatten();
+            let keys = records.map_while(|record| record.ok()?.0.idempotency_key);
+            keys.chain(std::iter::repeat(String::new())).take(count as usize)
+        };
+        check_in_current_epoch(client, list_keys, check_records).await?;
     }
     parse_records(&path)
 }

@@ -261,7 +261,9 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
                 KeyVerdict::Absent { read_size } => {
                     let was_sent = !request.leaf_hashes.is_empty();
                     let age = read_size.saturating_sub(request.signed_size);
-                    round.has_unexplained_refusal &= !was_sent || age < generation_length.into();
+                    // A faulty node could explain each expiry with a size that expires too.
+                    let has_expired = is_confirmed && was_sent && age >= generation_length.into();
+                    round.has_unexplained_refusal &= !has_expired;
                     match committee.check_admission(&request.stored) {
                         Ok(()) => {
                             let version = share_version(&mut last_version, committee, read_size);

@@ -96,6 +96,10 @@ impl KeyTally {
         }
     }
 
+    pub fn is_used(&self, key_index: u32) -> bool {
+        matches!(self.find_verdict(key_index), Some(KeyVerdict::Used { .. }))
+    }
+
     /// The nodes whose answers give the key its verdict.
     pub fn list_agreeing_nodes(&self, key_index: u32) -> Vec<NodeId> {
         let last_use = match self.find_verdict(key_index) {

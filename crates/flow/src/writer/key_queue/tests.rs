@@ -252,6 +252,19 @@ fn the_origin_changes_exactly_if_no_lookup_explains_its_refusal() {
     }
 }
 
+#[test]
+fn an_expired_submission_is_signed_again_only_at_a_confirmed_size() {
+    let mut harness = Harness::new();
+    harness.push_keys([0]);
+    harness.answer_unanimously(LookupKind::Minimal, 50, None);
+    harness.withdraw_entries(WithdrawalCause::KeyConflict);
+    let [old_size, current_size] = [2, 900].map(|count| count * u64::from(GENERATION_LENGTH));
+    harness.answer_unanimously(LookupKind::Minimal, old_size, None);
+    harness.answer_unanimously(LookupKind::Exhaustive, old_size, None);
+    harness.answer_unanimously(LookupKind::Confirmed, current_size, None);
+    assert_eq!((harness.entries.len(), harness.get_read_size()), (1, current_size));
+}
+
 /// The committed keys of the queue's member. Each step takes one round trip.
 #[derive(Default)]
 struct Ledger(HashMap<KeyDigest, (u64, Bytes)>);
