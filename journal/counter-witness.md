@@ -43,6 +43,7 @@ or echoes of two processes in one view. Each of six mutations violates one of th
 
 - Each request for votes adds one write of 4 KiB and one flush on the data directory's disk, and wakes one thread. They run beside the enclave's two writes and its flush. On a disk that serializes flushes, or
   that a large log write occupies, the vote waits for them.
+- On seven separate machines at 150,000/s, [turns without that write](cluster-waits.md#after-the-shorter-group-interval) had a p50 that was 1.8% ± 0.6 and 0.6% ± 1.1 lower, or at most 0.4 ms. The p99 did not differ measurably.
 - A leader change adds one write in series to a report, to a view start, and to a node's first statement in a view for which it has signed neither.
 - A node whose data disk hangs signs no report. A start may wait for one write of the counter.
 - The simulator's witness takes no time, so timed simulations omit these costs. They have not been measured.
