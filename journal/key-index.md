@@ -39,6 +39,8 @@ The following were only calculated.
 merges do not touch the filter. That takes the two dependent lines, and is still 2 to 5 times as fast as the best of 12 filters. Three spare entries after each 128 keep an insertion short.
 The filter has 64 shards, each of which is built again from the runs once it has grown by half, or a 32nd of it is deleted. A start uses the same code, so the filter has no file.
 
+The backfill first ran at a low priority, like the merges. But keyed appends wait for it, and on a saturated machine it took 55 s for 2 million keys. It now keeps the normal priority, and still splits its reads. The gain is not measured.
+
 ## Measurements
 
 `measure_key_index` on an idle EPYC with 32 cores, with generated keys in 22 runs and 100,000 in the memtable. The figures are wall time in ns per absent key, as the median and the range of at least three measurements.

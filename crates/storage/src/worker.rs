@@ -22,16 +22,20 @@ pub async fn wait_for_worker_panic() -> &'static str {
     PANICKED_WORKER_NAME.wait().await
 }
 
-/// Whether this thread has called [`lower_thread_priority`].
+/// Whether this thread has called [`split_long_reads`].
 pub(crate) fn is_background_thread() -> bool {
     IS_BACKGROUND_THREAD.get()
 }
 
-/// Relative to the main thread. A failure only leaves the priority as it is. The thread's long reads
-/// are also split, so that they delay no write of the log.
+/// Splits the calling thread's long reads from now on, so that they delay no write of the log.
+pub(crate) fn split_long_reads() {
+    IS_BACKGROUND_THREAD.set(true);
+}
+
+/// Relative to the main thread. A failure only leaves the priority as it is. Also calls `split_long_reads`.
 pub fn lower_thread_priority() {
     use rustix::process::{getpid, getpriority_process, setpriority_process};
-    IS_BACKGROUND_THREAD.set(true);
+    split_long_reads();
     // Linux applies a priority without a process ID to the calling thread alone.
     getpriority_process(Some(getpid()))
         .and_then(|niceness| setpriority_process(None, niceness + BACKGROUND_NICENESS_INCREMENT))

@@ -168,7 +168,7 @@ async fn a_key_lookup_compares_the_clients_clock_with_the_median_and_not_the_nod
     cluster.start_and_wait().await;
     let time_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 30 * 86_400_000;
     let lookup = build_lookup(&cluster, KeyDigest::compute(MemberId(0), "new").0.to_vec());
-    let lookup = LookUpKeysRequest { client_time_ms: Some(time_ms), ..lookup };
+    let lookup = LookUpKeysRequest { client_time_ms: Some(time_ms), min_size: 0, ..lookup };
     let mut frames = open_connection(&cluster, MemberId(0)).await;
     let query = Some(Query::LookUpKeys(lookup));
     frames.send(FramedReadRequest { request_id: 1, query }).await.unwrap();

@@ -32,7 +32,7 @@ pub(super) use self::state::KeyIndex;
 use super::Ledger;
 use super::pacer::{Interruption, StopSignal};
 use crate::StorageError;
-use crate::worker::{Worker, lower_thread_priority};
+use crate::worker::{Worker, lower_thread_priority, split_long_reads};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// After a failure, which may be that of an unreachable archive.
@@ -74,8 +74,9 @@ pub(super) fn start_key_workers(
             let mut compaction = Compaction::default();
             repeat_step(ledger, stop, || compaction.compact_index(ledger, stop));
         }),
+        // It keeps its priority too, because keyed appends wait until it has filled the gaps.
         ("key-backfill", |ledger, stop, _| {
-            lower_thread_priority();
+            split_long_reads();
             let mut backfill = Backfill::default();
             repeat_step(ledger, stop, || Ok(backfill.fill_gap(ledger)?));
         }),

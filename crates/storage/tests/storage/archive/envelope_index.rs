@@ -82,7 +82,8 @@ fn runs_are_written_while_reads_of_the_archive_hang() {
     }
     assert_eq!(find_keys(&node, &["new"]).unwrap(), [Some(3)]);
     drop(guard);
-    wait_until("the node answers", || find_keys(&node, &["absent"]).is_ok());
+    wait_for_positions(&node, &["absent", "expired", "live"], &[None, None, Some(1)]);
+    assert_eq!(find_keys(&node, &["absent"]).unwrap(), [None]);
 }
 
 fn open_without_archive(tiers: &Tiers) -> TestNode {
