@@ -9,15 +9,15 @@ The intervals between batches and between blocks follow the latency, although a 
 
 One machine has no hops and no slow connection. On seven machines at 150,000/s and 4,000 connections: what do shorter intervals, an earlier echo, fewer pure ACKs and larger
 socket buffers gain, each alone? Is a late batch held by its socket's window, or by the path? Which of the gains hold across three sites, and with 31 nodes?
-Later: does the pacing of large clusters gain at seven nodes in a second series, and across sites?
 
 ## Method
 
 Virtual machines with 8 cores and a user-space tunnel, with six generators per ledger. A disposable build chose a level for each of up to nine settings every 400 to 1,000 ms, by a hash of the wall clock and the setting's name.
-The settings vary independently, so every turn measures all of them. [One variant per turn](commit-waits.md#variants-that-take-turns-every-400-ms) needs about four times as long for the same error.
+The settings vary independently, so every turn measures all of them. [One variant per turn](commit-waits.md#variants-that-take-turns-every-400-ms) would need several times as long for the same error.
 Each turn's percentile, from one entry in 128 and without the turn's first quarter, was compared with the eight turns around it, and a robust regression of the logarithms gave each level's effect.
 
 A cell is the change of the appends' p50 in percent, with its standard error. An effect is the average over the other settings' levels. A turn does not show what a change does after seconds, so candidates also ran in whole runs.
+The commit "Add the patches with the variants of the waits inside a cluster" has every variant.
 
 | Series | Nodes | Duration | p50 / p99 of the whole run, ms | Batch to commit, p50 |
 |---|---|---|---|---|
@@ -79,7 +79,7 @@ It was 3.5 to 5 ms, and not the 2 ms that I had assumed: the suggested group int
 - **Verifying earlier only moves the wait.** A follower's block is validated up to 6% sooner, and then waits longer for its lock.
 - **Writing the followers' copies together** returns what the 1 ms had cost on loaded hosts, and no more than a plain interval of 2 ms does. It needs a timer and a second rule.
 - **Wrong guesses.** After the first series I had written the earlier echo, the leader's first copy and a limit of 1.5 ms, because their signs were right. Over four series the first two gain nothing.
-  The limit of 1.5 ms gains nothing on loaded hosts, and with it one of the eight simulated seeds with nearly full links had a p50 of 861 ms instead of about 250.
+  The limit of 1.5 ms gains nothing on loaded hosts, and with all three, one of the eight simulated seeds with nearly full links had a p50 of 861 ms instead of about 250.
 
 ## 31 nodes
 
@@ -129,6 +129,9 @@ In one run each on loaded hosts, the limit of 2 ms did no harm. A rise to 750,00
 **Nothing was changed.** The one clear gain, 4% to 6% from more frequent batches, comes with the shorter group interval. The batch interval exceeds 2 ms only together with that interval, so it follows whatever that follows.
 The gains at 31 nodes from the votes' routing and from a relay's single write did not recur. Fewer blocks and more batches gain up to 3% there, and were not tried with 100 nodes. Two blocks per round exceed a limit of V1 at that size,
 and eight batches per latency [made 31 nodes on one machine unstable](large-cluster-time.md#one-machine).
+
+**The pacing of large clusters is the one open lead at seven nodes.** It would replace the quarter of the latency and the wait for the leader's disk, so all sizes would share one rule. Its 3.9% are from one series on a LAN,
+and the best of about 60 comparisons. It has not run across sites, where a round is long without any load, nor under a light load, in whole runs, in an overload or in an outage.
 
 ## What stands in the way
 
