@@ -176,4 +176,21 @@ These follow from I1. The structure itself needs measurements.
 
 ## Cost
 
-A submission without keys costs no byte, and a keyed one 40 B. A block of version 3 has 4 B more. [`measure_keys`](../crates/execution/examples/measure_keys.rs) times the consensus thread.
+A submission without keys costs no byte, and a keyed one 40 B. A block of version 3 has 4 B more. [`measure_keys`](../crates/execution/examples/measure_keys.rs) times what validation and the commit do on the consensus thread:
+blocks of 150 entries from 4,000 streams, under 16 uncommitted ancestors, for 3.6 million keys. The table has the median block of three alternating runs, in nanoseconds per entry, Merkle hashing included.
+The machine was busy, so runs differ by half, and the differences without keys are within that.
+
+| | One entry per submission | Ten |
+|---|---|---|
+| Without keys, before version 3 | 417, 424, 559 | 236, 169, 246 |
+| Without keys | 527, 522, 496 | 168, 248, 249 |
+| With keys, and 5,000 entries after the read size | 1,070, 1,634, 1,663 | 371, 614, 599 |
+| With keys, and 2^18 entries after it | 993, 1,578, 1,617 | 379, 664, 653 |
+
+A key so adds 0.2 to 0.4 µs in submissions of ten, which is 3% to 6% of the thread at the peak. The estimate had been 0.4 to 0.5 µs. **In submissions of one it adds 0.5 to 1.2 µs, or up to 18%.** The estimate had omitted
+the search for the member in each of the 16 ancestors, which is paid per submission. The age of the read size hardly matters.
+
+A commit that allocates a table, which happens twice per epoch, took up to 2.7 ms. One that ends a generation took 0.4 to 1.0 ms later on, to free 24 MiB of records and clear a table. At the peak that is once in 7 s.
+A clone of the state copies up to 4,095 records and one pointer per 4,096 of the current generation.
+
+With half of all keys sent twice at the peak, runs on separate machines had three leader changes each. Their cause has not been traced: the candidates are overload, and V1's timing of own batches that conflicts have made useless.
