@@ -1,6 +1,6 @@
 # The keyed writer
 
-This is the client's side of [conflicts by key](conflicts-by-key.md): rules I1 and I5. **No append fails without a fault. The target for the latency holds at 3,000 a second with ten writers on a LAN, and not at the peak.**
+This is the client's side of [conflicts by key](conflicts-by-key.md): rules I1 and I5. **Writers no longer starve each other. The target for the latency is missed: narrowly at 3,000 a second, and by far at the peak.**
 
 ## Structure
 
@@ -66,3 +66,21 @@ Three alternating runs of each change, as the median p50 / p99:
 | Rounds 1.5 times as far apart, and at least 8 ms | 43 / 272 | 96 / 323 |
 
 I expected the earlier probe to cut the tail. It raised the new connections from 99 to 457 a second per generator, whose handshakes made more lookups late.
+
+## The figures
+
+Three alternating runs on a LAN, of 6 s at 3,000 a second and 8 s at the peak. Cells are the median p50 / p99 in ms, with the worst p99 in parentheses. No append failed. The build had the temporary counters.
+
+| Writers per member | 3,000/s | Without keys | With 4 read threads | Peak | Without keys | With 4 read threads |
+|---|---|---|---|---|---|---|
+| 1 | 20 / 58 (64) | 12 / 29 (32) | 15 / 36 (58) | 84 / 1,150 (1,188) | 26 / 60 (72) | 52 / 484 (817) |
+| 2 | 13 / 41 (42) | 11 / 22 (32) | 14 / 36 (62) | 44 / 195 (200) | 19 / 41 (69) | 50 / 205 (278) |
+| 10 | 20 / 66 (73) | 12 / 39 (42) | 17 / 56 (57) | 99 / 285 (289) | 38 / 105 (109) | 84 / 435 (575) |
+
+Each row had its own machines. The paired ratios of p99 are 1.5 to 1.9 at 3,000 a second, and 3 to 16 at the peak. Four read threads, at their low priority, helped one writer and not two or ten, so the node keeps two.
+
+## What stands in the way
+
+- A submission takes four requests and four responses, not one of each, and these machines pay for packets. A lookup could share the `Append` connection with the origin, and one process could send one frame for all its members.
+- The read threads wait up to 100 ms within a search. Which lock they wait for is not measured. A lookup should read a snapshot that no commit or flush holds.
+- The commits of entries with envelopes take twice as long. No run separated recipients and references from keys, so part of every ratio here is not the keys'.
