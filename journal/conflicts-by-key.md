@@ -66,6 +66,7 @@ That version also let one submission be appended twice, which streams prevent, a
 
 `run_seeds --keys` runs the production queue and writer, three per member, with generations of 1 to 16 keys. Lookups lag, stall and lie, leaders omit skips, and any host replays old keyed submissions.
 The first 1,950 seeds at 4 and 7 nodes, with joins, reconfigurations and disasters, found no defect. Two tests show that the checker finds a duplicate key: one empties the window at a restart, and one states a size beyond the search.
+Of 200 seeds at 4 nodes, 8 commit a key twice if voters follow any skip list, 157 without expiry, 148 without the previous generation, and 47 without the checks of I2 that need the committee.
 
 A property test also compares the tables with a scan of the whole chain, under forks, refused batches and restarts. The simulator has no key index and no retention period.
 
