@@ -10,6 +10,9 @@
 For the second, lookups of version 3 keep each node's average delay after the first answer, and start with the nodes whose average is at most 25 ms, or else lowest.
 A missing or outvoted answer counts as 250 ms, or such a node would precede every far one. No lookup asks more nodes than before.
 
+**Measured** with the same script, 8 gateways and debug builds on a loaded machine, once each for 15 s: with padded answers after 7 s, the slowest of about 530 payments took 7.0 s before and 0.7 s after.
+A node that answers after 200 ms received 247 lookups before and 41 after.
+
 **Options, compared by reasoning only:**
 
 | Option | Why not |

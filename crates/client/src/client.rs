@@ -15,7 +15,7 @@ use crate::checkpoints::Checkpoints;
 use crate::clock::read_time;
 use crate::confirmation_state::ConfirmationState;
 use crate::connection::{ConnectionPool, Rpc, SilenceTimer};
-use crate::quorum::LookupDelays;
+use crate::lookup_delays::LookupDelays;
 use crate::read_lanes::ReadLanes;
 use crate::{Cluster, Error, Fork, NodeError, Signer};
 

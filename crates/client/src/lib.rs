@@ -42,6 +42,7 @@ mod input_check;
 mod keyed;
 mod line_formatter;
 mod line_reader;
+mod lookup_delays;
 mod lost_entries;
 mod parallel;
 mod proof_documents;

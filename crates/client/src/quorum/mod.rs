@@ -12,10 +12,9 @@ mod confirmations;
 mod current_epoch;
 mod epochs;
 mod lag_check;
-mod lookup_delays;
+mod lookups;
 mod rounds;
 mod voters;
 
 pub(crate) use self::confirmations::{AnswerLength, CONFIRMATION_TIMEOUT};
-pub(crate) use self::lookup_delays::LookupDelays;
 pub(crate) use self::rounds::QuorumAccess;
