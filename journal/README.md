@@ -13,6 +13,7 @@ Each design record has the problem, every option that was tried with its numbers
 - [One synchronous write per vote](one-write.md)
 - [Splitting the replica](replica-components.md)
 - [Rejoining with a current, old or empty disk](rejoin.md)
+- [A witness of the counter](counter-witness.md)
 - [Evidence at any distance](evidence.md)
 - [Format versions](format-versions.md)
 - [Ed25519 lists or BLS multisignatures in certificates](certificate-signatures.md)
@@ -31,6 +32,9 @@ Each design record has the problem, every option that was tried with its numbers
 ## Speed of appends
 
 - [Where the time of an append goes](time-breakdown.md)
+- [The main job at full size, and its slow seconds](slow-seconds.md)
+- [The wait outside the nodes](outside-the-nodes.md)
+- [The waits between a batch and its commit](cluster-waits.md)
 - [Starved machines and the slowest appends](starved-machines.md)
 - [Baseline](baseline.md)
 - [Figures of earlier releases](earlier-figures.md)
@@ -107,7 +111,10 @@ Each design record has the problem, every option that was tried with its numbers
 - [The peak with envelopes and followers](envelope-load.md)
 - [Idempotency keys](idempotency-keys.md)
 - [Overlapping keyed rounds](keyed-overlap.md)
-- [Conflicts by key, a design for format version 3](conflicts-by-key.md)
+- [Conflicts by key](conflicts-by-key.md)
+- [The keyed writer](keyed-writer.md)
+- [The key index](key-index.md)
+- [Where a node gets its key window](key-window-state.md)
 - [The terms of keys, and the key window](key-terms-and-window.md)
 - [Knowing that an epoch is current](current-epoch.md)
 - [One verdict for an entry that the epoch does not admit](append-verdicts.md)

@@ -26,13 +26,28 @@ at a load average of 100 to 480, so none of their runs says anything about speed
 | The relay of statements from a stalled store | None added | No use against an honest node. Beside 0.8.0 and with more than `f` hung stores, its pages fill those nodes' queues and appends stop (open). A cap on unanswered pages would end that, but serves only old nodes |
 | The limits of evidence | | The argument justifies an instant, and not 1.5 s |
 | [Open limits of times and lists](open-limits-of-times-and-lists.md) | | An echoed block must keep its time, also if its echoes are withheld: one lock among five reports looks like two liars and a receipt. The argument on lists covers a deliberate editor, and not an accident |
-| [Conflicts by key](conflicts-by-key.md) | Passes, with 17 mutations | Not built and not reviewed yet |
+| [Conflicts by key](conflicts-by-key.md) | Passes, with 17 mutations | See [below](#format-version-3) |
 
 Each of the four reviews found a bug in the fixes that it attacked. Five were new: the decoding of `Idempotency-Key`, the limit on a key's addresses, a panic in the wipe's scan, a slow audit, and that relay.
 The confirmation of epochs also costs reads without a quorum.
 
 No independent test has run the new Python SDK, so its HSM fixes and a writer's recovery after `--resume` rest on their own tests. Nor has one attacked the fixes of exports, resumed inboxes, nginx and the demo,
 or the second fixes of the clocks, the wipe's scan, the security log, the audit's turns and a process's first confirmation of its epoch.
+
+## Format version 3
+
+One model that had written none of these changes read each with its argument. Independent tests then ran the real programs.
+
+| Rule | Model check | Review by reading | Independent test |
+|---|---|---|---|
+| [I2 to I4, I6](conflicts-by-key.md) | I1 to I3 with 17 mutations, and I4 with four | No defect. Expiry follows the parent, and each exemption from the skip list rests on an honest node's log | No double commit among 165,000 keys under faults, or from over 60 withheld submissions. [Redundant gateways were refused](bugs/bug-redundant-gateways-exhausted-the-skip-allowance.md), which the review had missed |
+| [I5](keyed-writer.md) | None. The simulator runs it | Only its rounds and lookups were read | Four bugs, one of them a first append that was reported as a repeat |
+| [The window in snapshots, joins and plans](key-window-state.md) | None | No defect in the snapshot's ID or the plan. The files were not read | None in 14 runs with 2.59 million keys, about 425 faults and 21 recoveries. No unsynced write was lost |
+| [Which keys have expired](key-index.md#time) | None | **Passed a rule that [committed a key twice](bugs/bug-backward-clocks-expired-live-keys.md).** The review took eight wrong days in a row for impossible. The fix deletes that rule, and only keeps more keys | That, and [deleted days that were never read again](bugs/bug-corrected-clocks-left-keys-deleted.md) |
+| [The counter's witness](counter-witness.md) | 64,951 states, with six mutations | No defect | No false lost state in those 14 runs |
+| [An echo round at every size](acknowledged-times.md) | Passes with 4 nodes | No defect | Those runs included 4 nodes |
+
+Two tests of reports without locks now run only in version 2, and have no counterpart in version 3. A bulk input that is sent twice at the peak replaces honest leaders, for an unknown reason.
 
 ## Leads that nobody has tried
 
