@@ -15,4 +15,6 @@ The sequence number would not do, because another process can commit equal bytes
 **A wrong guess:** We expected a false "sent nothing" too, if the new epoch rejects the entry. The caller's future has kept the flag across the handover, and turned such a rejection into an unknown outcome.
 `an_entry_that_was_sent_before_the_activation_is_not_reported_as_unsent` passes with and without the fix.
 
+**Rerun:** The same script found 13 false repeats before the fix, and none in two runs after it.
+
 **Tests:** `an_own_commit_whose_receipt_is_lost_is_no_repeat` failed in all three of its cases without the fix. `another_writers_equal_entry_at_the_signed_sequence_is_a_repeat` checks the opposite direction.

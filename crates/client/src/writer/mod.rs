@@ -33,7 +33,6 @@ use self::event_loop::TaskHandle;
 use self::inbox::{Admission, Inbox, Recipient};
 pub(crate) use self::keyed_link::KeyedOutcomes;
 pub(crate) use self::keyed_sender::KeyedSender;
-use crate::client::Node;
 use crate::clock::read_time;
 use crate::{AppendError, Client, CommittedEntry, Error};
 
@@ -154,7 +153,7 @@ impl Client {
         if self.is_pinned()
             && self.cluster().get_committee().is_keyed_stream(stream.stream_id)
             && let Err(error @ Error::Refused { .. }) =
-                Box::pin(self.retry(Node::fetch_epochs)).await
+                Box::pin(self.retry(|node| node.list_streams(stream.member_id))).await
         {
             return Some(error);
         }
