@@ -8,3 +8,4 @@ seven nodes and the generator saturate it. So, on seven nodes and six generators
 1. How do the 15 ms divide into the group, the SDK's turns, the hops, the intake and the replies?
 2. Which group interval gives the lowest latency on a LAN, across sites, and on nodes with half of the cores?
 3. Which of a node's measurements tells those cases apart?
+4. Does the gain of a shorter interval hold in whole runs, on 400 connections, and through an overload and an outage?
