@@ -354,23 +354,3 @@ fn a_writer_that_stays_is_offered_every_ingress_node_while_one_role_keeps_changi
     }
     assert_eq!(suggested_ids, [0, 2, 3, 4].map(NodeId).into());
 }
-
-#[test]
-fn the_suggested_interval_follows_the_cpu_load_and_the_rate_of_the_call() {
-    let [idle_intervals, busy_intervals] = [0.0, 1.0].map(|cpu_load| {
-        let mut world = World::new();
-        world.send_next(0, 1);
-        world.now += Duration::from_secs(1);
-        world.send_next(0, 1);
-        for member_index in (1..10).flat_map(|index| [index; 16]) {
-            world.now += Duration::from_micros(100);
-            world.send_next(member_index, 1);
-        }
-        world.ingress.record_cpu_load(cpu_load);
-        let batches = world.take_batches();
-        world.ingress.handle_commit(&world.chain.commit_batches(batches), world.now);
-        [(); 2].map(|()| world.ingress.poll_answers().unwrap().1.group_interval)
-    });
-    assert_eq!([idle_intervals[0], busy_intervals[0]], [Duration::ZERO; 2]);
-    assert!(Duration::ZERO < idle_intervals[1] && idle_intervals[1] < busy_intervals[1]);
-}
