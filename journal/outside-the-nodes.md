@@ -88,7 +88,7 @@ In one rise to 750,000/s, 454,000 appends failed, against 1,002,000 in two runs 
 ## Decision
 
 The interval shrinks with the fourth power of the busy fraction, which a node samples every 100 ms. That fraction was 0.43 to 0.56 on 8 cores and about 0.68 on 4, counting steal time.
-One machine with seven nodes has 0.7 to 0.75. A saturated node suggests the old interval, so no load gets a longer one, apart from the deleted rule for large groups.
+One machine with seven nodes has 0.7 to 0.75, and so gets 0.6 to 0.8 of the old formula. A saturated node suggests the old interval, so no load gets a longer one, apart from the deleted rule for large groups.
 
 - **It costs 2% to 4% of the median on 400 connections,** or about 0.5 ms, where the old interval was near its optimum.
 - **Deleting the rule for large groups costs little until the interval nears its limit.** In one simulated run of saturated 4-core machines, the old formula without it had a p50 of 235 ms against 159.
