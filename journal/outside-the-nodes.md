@@ -1,5 +1,7 @@
 # The wait outside the nodes
 
+**Result: the group interval is unchanged.** A rule that follows the processors' load lowered the median by 8% to 16% on separate machines, but three versions of it failed a simulated outage test, so it was removed.
+
 ## Questions for separate machines
 
 On 4,000 connections at 150,000/s, about 15 of the median's 34 ms pass outside the nodes, where the two hops need 3. One machine cannot say which of them can go, because
@@ -43,7 +45,7 @@ A submission costs 2.9 packets: itself, its receipt, 0.76 pure ACKs from the cli
 
 The first series, on a LAN, against the old interval. Each variant had 11 to 13 slots.
 
-| Option | p50 | p99 | Kept |
+| Option | p50 | p99 | Pursued |
 |---|---|---|---|
 | A fixed interval of 15 ms | +0.1% ± 2.1 | +1% ± 7 | |
 | 9 ms | -5.5% ± 1.1 | -11% ± 6 | No constant fits one machine too |
@@ -51,8 +53,8 @@ The first series, on a LAN, against the old interval. Each variant had 11 to 13 
 | 2.5 ms | +2.9% ± 3.0 | +43% ± 15 | |
 | 1 ms | +7.0% ± 3.9 | +22% ± 17 | |
 | A quarter of the old formula | -2.2% ± 2.5 | +3% ± 14 | No |
-| The old formula times (busy fraction / 0.8)⁴ | -5.3% ± 1.2 | -12% ± 6 | Yes, with the two floors below |
-| 5 ms, without the shorter interval for large groups | -5.1% ± 0.8 | -3% ± 8 | Yes: that rule is deleted |
+| The old formula times (busy fraction / 0.8)⁴ | -5.3% ± 1.2 | -12% ± 6 | Yes |
+| 5 ms, without the shorter interval for large groups | -5.1% ± 0.8 | -3% ± 8 | Yes, to delete that rule |
 | 5 ms, and three threads that write replies | -4.9% ± 1.6 | +3% ± 12 | No: it saves 0.15 ms |
 | 5 ms, and SDK turns of 200 µs | -2.7% ± 1.4 | +12% ± 14 | No |
 | 5 ms, and a batch interval of 1 ms; of 3.5 ms, in place of 2 | +0.5% ± 1.8; +1.6% ± 2.5 | +8% ± 14; +6% ± 13 | No |
@@ -82,19 +84,35 @@ Whole runs of 15 s, alternating in one build, as median p50 / p99 in ms:
 | The same across sites | 7 | 46.4 / 88 | 40.1 / 97 | 0.91 ± 0.05 | 0.89 ± 0.17 | 76 / 363, 57 / 134 |
 | 7 µs and each writer's rate, LAN | 8 | 32.7 / 73 | 29.0 / 71 | 0.86 ± 0.02 | 0.92 ± 0.04 | 41 / 98, 34 / 92 |
 
-So the median gains in whole runs too, and the p99 of the kept rule only in slots. With that rule, no append failed in two runs of an outage, and their p99 was 5.8 and 6.0 s against 5.8 s.
-In one rise to 750,000/s, 454,000 appends failed, against 1,002,000 in two runs of the old rule together.
+So the median gains in whole runs too, and the p99 of the first rule only in slots. With that rule, no append failed in two runs of an outage, and their p99 was 5.8 and 6.0 s against 5.8 s.
+In one rise to 750,000/s, 454,000 appends failed, against 1,002,000 in two runs of the old rule together. An earlier version, with a least factor of 0.1 for a floor, failed 2.4 million in one run on other, loaded hosts.
 
-## Decision
+## An interval that follows the processors' load: built, and removed
 
-The interval shrinks with the fourth power of the busy fraction, which a node samples every 100 ms. That fraction was 0.43 to 0.56 on 8 cores and about 0.68 on 4, counting steal time.
-One machine with seven nodes has 0.7 to 0.75, and so gets 0.6 to 0.8 of the old formula. A saturated node suggests the old interval, so no load gets a longer one, apart from the deleted rule for large groups.
+A node samples the busy fraction `u` of its machine or its CPU quota every 100 ms, counting steal time. It was 0.43 to 0.56 on 8 cores, and about 0.68 on 4. One machine with seven nodes has 0.7 to 0.75.
+The last version is in the commit "Count the processors as saturated from a busy fraction of 0.65". It replaced the shorter interval for large groups.
 
-- **It costs 2% to 4% of the median on 400 connections,** or about 0.5 ms, where the old interval was near its optimum.
-- **Deleting the rule for large groups costs little until the interval nears its limit.** In one simulated run of saturated 4-core machines, the old formula without it had a p50 of 235 ms against 159.
-- **The second floor came from a failing test, after the runs above.** In the simulated outage on 4,000 connections, 4-core machines were saturated with a third of their cores idle, and p99 was 1,040 ms before the fault,
-  against 594. Idle cores now discount at most 1,200 submissions. That changes the interval only above about 2,000 in flight. The healthy runs had 550 to 1,900 on average, but their stalls, the outage and the overload had more. **Those runs were not repeated with it.**
-- **One quiet machine gave no usable figure.** Its host withheld up to 20 cores, and most runs of either build stalled. The p50 on 4,000 connections was 44, 55 and 347 ms for the old rule, and 42, 44 and 1,232 with the busy fraction and a floor of 7 µs.
+The test `no_append_times_out_after_all_nodes_are_down_for_five_seconds` simulates 4-core machines near their capacity, and requires a p99 under 1 s in the third second, before its fault. Seed 1 decides it:
+
+| Rule, simulated | p50 / p99 of that second, in ms |
+|---|---|
+| The old one. Its other five seeds have a p99 of 175 to 590 | 191 / 594 |
+| Without the shorter interval for large groups | 230 / 582 |
+| (`u` / 0.8)⁴, a floor of 7 µs, and an interval for each writer's rate | 207 / **1,040** |
+| (`u` / 0.8)⁴, a floor of 5 µs, and at least the old interval for 1,200 fewer submissions | 204 / **1,647** |
+| The same with (`u` / 0.65)⁸ | 172 / **1,020** |
+
+The first two rows are from an earlier commit and a run that ends before the fault. The last two rules never ran on real machines.
+
+Those machines saturate with a third of their cores idle, and a node falls behind. So the busy fraction does not find every saturation, and the old rule's latency does. I stopped there, because further constants would have fitted one seed.
+I did not trace which node falls behind or why. A suspect is that each node follows its own load, while its writers' submissions cost the slowest node too.
+
+The rule had two more weaknesses:
+
+- **It costs 2% to 4% of the median on 400 connections,** or about 0.5 ms, where the old interval is near its optimum.
+- **One machine gave no usable figure.** Its host withheld up to 20 cores, and most runs of either build stalled. The p50 on 4,000 connections was 44, 55 and 347 ms for the old rule, and 42, 44 and 1,232 with (`u` / 0.8)⁴ and a floor of 7 µs.
+
+Two things are worth trying next. One is the load of the busiest voter in place of a node's own. The other is the limit on each sample alone, which needs no measurement of load, and whose -3% / -7% were within two standard errors.
 
 ## An interval for each writer's rate: built, and removed
 
@@ -111,11 +129,11 @@ In a model of the main job, sending at a count of entries in place of a timer sa
 
 ## Wrong guesses
 
-- **Idle cores mean that the interval can go.** I expected 10 ms, and got 3 to 6. The cores are not the resource that runs out.
+- **Idle cores mean that the interval can go.** I expected to save 10 ms, and the best rules saved 2 to 7. The cores are not the resource that runs out.
 - **The SDK's turns, the signature and the replies are worth a millisecond each.** Together they take under one. In a profile of the SDK's threads, the signature has a seventh of the time, and no other function a tenth. I changed none of them.
 - **A series of 370 s fits the limit for results.** The first one did not, and was lost but for one node with 4 cores. Its commits took 17, 18, 20 and 23 ms at intervals of 25, 15, 9 and 5 ms.
 
 ## What stands in the way
 
-On the first LAN, a group of 4 to 6 ms and two hops of 3 ms each remain. The hops take twice their limit, and a shorter group lengthens the commit by more than it saves, as the first table shows.
+On the first LAN, even the best interval leaves a group of 4 to 6 ms, and two hops of 3 ms each, which is twice their limit. A shorter group lengthens the commit by more than it saves, as the first table shows.
 With 4,000 separate clients, each submission needs its own packets. So only a path with cheaper packets, or fewer packets of consensus on the same path, moves that optimum.

@@ -31,8 +31,7 @@ pub use average::MovingAverage;
 pub use backoff::Backoff;
 pub use health::{ClusterHealth, Failure};
 pub use ingress::{
-    Answers, CPU_LOAD_SAMPLE_INTERVAL, DiscardedBatch, Ingress, MAX_ORIGIN_CREDIT_BYTES, Outcome,
-    find_batch_time,
+    Answers, DiscardedBatch, Ingress, MAX_ORIGIN_CREDIT_BYTES, Outcome, find_batch_time,
 };
 pub use refusal::{Refusal, RefusalReason};
 pub use request::{Request, RequestAction, RequestError, RequestOptions, Target};

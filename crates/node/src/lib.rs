@@ -22,7 +22,6 @@ mod batch_demand;
 mod budget;
 mod clock;
 mod committer;
-mod cpu_load;
 mod descriptors;
 mod dirty_marker;
 mod driver;

@@ -39,8 +39,6 @@ pub struct Machine {
     cores: Vec<Core>,
     /// The CPU time so far, by the name of the threads.
     busy_ns: RefCell<BTreeMap<&'static str, Rc<Cell<f64>>>>,
-    /// The time so far in which the host has withheld a core, summed over the cores.
-    stolen_time: Cell<Duration>,
     /// When the disk has transferred everything that was started.
     transfer_end: Cell<Timestamp>,
 }
@@ -68,19 +66,12 @@ impl Machine {
             profile,
             slowdown: Cell::default(),
             busy_ns: RefCell::default(),
-            stolen_time: Cell::default(),
             transfer_end: Cell::default(),
         }
     }
 
     pub fn get_busy_ns(&self) -> BTreeMap<&'static str, f64> {
         self.busy_ns.borrow().iter().map(|(name, busy_ns)| (*name, busy_ns.get())).collect()
-    }
-
-    /// For how long the average core has been busy or withheld so far.
-    pub fn get_occupied_time(&self) -> Duration {
-        let busy_ns: f64 = self.busy_ns.borrow().values().map(|busy_ns| busy_ns.get()).sum();
-        (Duration::from_nanos(busy_ns as u64) + self.stolen_time.get()) / self.cores.len() as u32
     }
 
     /// The least busy of the cores that the scheduler considers.
@@ -106,7 +97,6 @@ impl Machine {
             let stall = contention.stall_ms.draw_duration();
             start_time += stall;
             core.stall_end.set(start_time);
-            self.stolen_time.update(|time| time + stall);
             core.preempted_time.update(|time| time + stall);
         }
         start_time

@@ -4,13 +4,13 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use foldhash::HashMap;
-use nuvale_flow::{CPU_LOAD_SAMPLE_INTERVAL, CallId, Timestamp};
+use nuvale_flow::{CallId, Timestamp};
 use nuvale_stages::{AppendStage, Reply};
 use nuvale_types::meter::measure_work;
 use nuvale_types::{MemberId, Submission, VerifiedBatch};
 
 use super::resources::Resources;
-use crate::timed::executor::{Queue, Signal, read_time, sleep_for, sleep_until};
+use crate::timed::executor::{Queue, Signal, read_time, sleep_until};
 use crate::timed::machine::Thread;
 
 pub struct Ingress {
@@ -68,17 +68,6 @@ impl Ingress {
             self.batcher_signal.notify();
         }
         result
-    }
-
-    pub async fn report_cpu_load(self: Rc<Self>) {
-        let machine = &self.resources.host.interface.machine;
-        loop {
-            let start_time = machine.get_occupied_time();
-            sleep_for(CPU_LOAD_SAMPLE_INTERVAL).await;
-            let occupied_time = machine.get_occupied_time() - start_time;
-            let load = occupied_time.div_duration_f64(CPU_LOAD_SAMPLE_INTERVAL).min(1.0);
-            self.update_stage(|stage| stage.record_cpu_load(load));
-        }
     }
 
     pub async fn wait_for_timer(&self) {

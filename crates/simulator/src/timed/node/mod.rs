@@ -30,7 +30,6 @@ pub async fn run_node(cluster: Rc<Cluster>, host: Rc<TimedHost>, events: Events)
         (Rc::new(Peers::new(resources.clone())), Ingress::new(resources.clone()));
     let driver = Driver::new(resources.clone(), peers.clone(), ingress.clone());
     spawn_task(Links::new(resources.clone(), peers).maintain_connections()).detach();
-    spawn_task(ingress.clone().report_cpu_load()).detach();
     spawn_task(Api::new(resources, driver.clone(), ingress).serve_clients()).detach();
     spawn_task(driver.clone().run_batcher()).detach();
     spawn_task(driver.clone().run_committer()).detach();
