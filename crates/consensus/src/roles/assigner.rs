@@ -126,7 +126,12 @@ impl RoleAssigner {
         for (node_id, node) in &mut self.nodes {
             let limit = if *node_id == leader_id { leader_limit } else { limit };
             let score = self.scores.find_score(*node_id);
-            let is_slow = score.map_or(median.is_some(), |it| it.latest.min(it.average) > limit);
+            // The average takes a period to follow a fault. So it decides only the leader's last period.
+            let needs_average =
+                *node_id != leader_id || node.slow_period_count + 1 >= MAX_SLOW_LEADER_PERIOD_COUNT;
+            let is_slow = score.map_or(median.is_some(), |it| {
+                it.latest > limit && (it.average > limit || !needs_average)
+            });
             let is_avoided = roles.is_ingress(*node_id) && node.originated_bytes < min_bytes;
             node.slow_period_count = count_period(node.slow_period_count, is_slow);
             node.avoided_period_count = count_period(node.avoided_period_count, is_avoided);

@@ -197,6 +197,18 @@ fn a_leader_is_slow_only_beside_a_majority_of_faster_nodes() {
 }
 
 #[test]
+fn a_leader_is_slow_after_three_periods_even_if_its_average_follows_later() {
+    let mut leader = TestNode::start_leader();
+    let get_latency_us =
+        |id| if id == LEADER_ID.0 { Some(18_000) } else { get_usual_latency_us(id) };
+    // A period ends at the first proposal of the next one.
+    leader.run_for(3 * PERIOD, get_latency_us);
+    assert!(!leader.tracker.is_leader_slow());
+    leader.run_for(BLOCK_INTERVAL, get_latency_us);
+    assert!(leader.tracker.is_leader_slow());
+}
+
+#[test]
 fn one_stall_ends_no_role_and_no_view() {
     let mut leader = TestNode::start_leader();
     let is_stalled = |id| [LEADER_ID.0, 27].contains(&id);
