@@ -28,6 +28,7 @@ pub struct SharedHealth {
     enclave_trigger: Arc<Mutex<Option<ProbeTrigger>>>,
     /// Whether a start or a join waits for disk space.
     is_waiting_for_space: Arc<AtomicBool>,
+    is_frozen: Arc<AtomicBool>,
     pub replay_progress: Arc<ReplayProgress>,
 }
 
@@ -86,8 +87,16 @@ impl SharedHealth {
         self.state.lock().0 = step;
     }
 
+    /// Keeps the last sample, while the node stops or installs a snapshot.
+    pub fn freeze_health(&self) {
+        self.is_frozen.store(true, Ordering::SeqCst);
+    }
+
     /// Logs each change of the cause.
     pub(super) fn publish_health(&self, health: Health) {
+        if self.is_frozen.load(Ordering::SeqCst) {
+            return;
+        }
         let get_kind = |health: &Health| health.cause.as_ref().map(|cause| cause.kind);
         match &health.cause {
             _ if get_kind(&health) == get_kind(&self.get_health()) => {}
