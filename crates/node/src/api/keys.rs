@@ -19,10 +19,32 @@ const KEY_MATCH_BYTES: usize = 16;
 /// A key counts for one day longer than is promised.
 const MAX_CLIENT_CLOCK_LEAD_MS: u64 = 24 * 3600 * 1000;
 
+/// Why the node must not report a key as absent. A used key gets no new block, so it can always be reported.
+#[derive(Clone, Copy, PartialEq)]
+enum ClockError {
+    ClientAhead,
+    NoMedian,
+}
+
+impl From<ClockError> for Status {
+    fn from(error: ClockError) -> Self {
+        Self::unavailable(match error {
+            ClockError::ClientAhead => {
+                "the client's clock is over a day ahead of the nodes', so idempotency keys could \
+                 expire early: correct the wrong clocks"
+            }
+            ClockError::NoMedian => {
+                "the client's clock is over a day ahead of the last block, and the node knows too \
+                 few of its peers' clocks to date an idempotency key"
+            }
+        })
+    }
+}
+
 /// A key's age counts from its block's time. If that is too early, the key expires once the nodes' clocks are
 /// corrected, and only a client's clock can show that beforehand. The node's own clock does not count, because
 /// blocks get the median's time.
-fn check_client_time(call: &Call, client_time_ms: Option<u64>) -> Result<(), Status> {
+fn check_client_time(call: &Call, client_time_ms: Option<u64>) -> Result<(), ClockError> {
     let served = &call.served;
     let min_time_ms = client_time_ms.unwrap_or(0).saturating_sub(MAX_CLIENT_CLOCK_LEAD_MS);
     if served.ledger.get_certificate().map_or(0, |it| it.header.timestamp_ms) >= min_time_ms {
@@ -31,14 +53,8 @@ fn check_client_time(call: &Call, client_time_ms: Option<u64>) -> Result<(), Sta
     let wall_time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
     match served.status.get_status().find_median_time_ms(served.membership.node_id, wall_time_ms) {
         Some(median_time_ms) if median_time_ms >= min_time_ms => Ok(()),
-        Some(_) => Err(Status::unavailable(
-            "the client's clock is over a day ahead of the nodes', so idempotency keys could \
-             expire early: correct the wrong clocks",
-        )),
-        None => Err(Status::unavailable(
-            "the client's clock is over a day ahead of the last block, and the node knows too few \
-             of its peers' clocks to date an idempotency key",
-        )),
+        Some(_) => Err(ClockError::ClientAhead),
+        None => Err(ClockError::NoMedian),
     }
 }
 
@@ -73,7 +89,7 @@ pub async fn look_up_keys(
 ) -> Result<proto::LookUpKeysResponse, Status> {
     let proto::LookUpKeysRequest { min_size, wait_ms, client_time_ms, .. } = request;
     let (member_id, digests) = decode_keys(&call, &request.key_digests)?;
-    check_client_time(&call, client_time_ms)?;
+    let clock_error = check_client_time(&call, client_time_ms).err();
     if call.served.committed_size.get_size() < min_size {
         call.wait_for_size(proto::Freshness { min_size, wait_ms, ..Default::default() }).await?;
     }
@@ -89,16 +105,26 @@ pub async fn look_up_keys(
         let outcomes = reader.look_up_keys(member_id, &digests, 0..size, client_time_ms)?;
         for (key_index, outcome) in (0..).zip(outcomes) {
             match outcome {
-                KeyOutcome::Absent => {}
+                KeyOutcome::Absent if clock_error.is_none() => {}
                 KeyOutcome::Used(Position(position)) => {
                     response.last_uses.push(proto::KeyUse { key_index, position });
                 }
-                KeyOutcome::Unknown => response.unknown_key_indexes.push(key_index),
+                KeyOutcome::Absent | KeyOutcome::Unknown => {
+                    response.unknown_key_indexes.push(key_index)
+                }
             }
         }
         Ok(response)
     };
-    run_lookup(&call, key_count, read).await
+    let response = run_lookup(&call, key_count, read).await?;
+    // Only a refusal names the cause. An outage must not hide the used keys of a mixed lookup.
+    if let Some(error) = clock_error
+        && !response.unknown_key_indexes.is_empty()
+        && (error == ClockError::ClientAhead || response.last_uses.is_empty())
+    {
+        return Err(error.into());
+    }
+    Ok(response)
 }
 
 /// Returns the head, and a size of the ledger that includes it.
@@ -128,7 +154,7 @@ pub async fn find_keys(
     request: proto::FindKeysRequest,
 ) -> Result<proto::FindKeysResponse, Status> {
     let (member_id, digests) = decode_keys(&call, &request.key_digests)?;
-    check_client_time(&call, request.client_time_ms)?;
+    let clock_error = check_client_time(&call, request.client_time_ms).err();
     let (stream, length) =
         (StreamKey { member_id, stream_id: KEYED_STREAM_ID }, request.min_length);
     let wait = get_wait(proto::Freshness { wait_ms: request.wait_ms, ..Default::default() });
@@ -157,7 +183,11 @@ pub async fn find_keys(
         });
         Ok(proto::FindKeysResponse { head, matches: matches.collect(), turn_request_id })
     };
-    run_lookup(&call, key_count, read).await
+    let response = run_lookup(&call, key_count, read).await?;
+    match clock_error {
+        Some(error) if response.matches.len() < key_count => Err(error.into()),
+        _ => Ok(response),
+    }
 }
 
 /// The head that `stream` had at `length` entries, which are among the first `size` leaves.

@@ -50,7 +50,11 @@ pub async fn number_entries(
         })
     };
     let list_keys = |count| iter_keys(&envelope, 0..count);
-    let entry_count = check_in_current_epoch(client, list_keys, check_files).await?;
+    let count_entries = || match &input {
+        Input::Files(paths) => Ok(paths.len() as u64),
+        Input::Lines(_) => input.read_regular_files()?.map(|(_, it)| it.map(|_| 1)).sum(),
+    };
+    let entry_count = check_in_current_epoch(client, count_entries, list_keys, check_files).await?;
     let is_list = entry_count > 1 || matches!(input, Input::Lines(_));
     let known_count = if is_list { input.is_regular().then_some(entry_count) } else { Some(1) };
     let mut list = KeyList::new(client, &envelope, known_count);
@@ -70,30 +74,37 @@ pub async fn number_entries(
     Ok((Box::new(entries), list))
 }
 
-/// `check_input` returns the number of entries. Several must not commit in part, so their epoch is confirmed,
-/// unless all keys that `list_keys` returns for that number are committed.
+/// `check_input` returns the number of entries, as does `count_entries`, which sends no request. Several must not
+/// commit in part, so their epoch is confirmed. Both checks can need a quorum, and are skipped if all keys that
+/// `list_keys` returns for that number are committed.
 async fn check_in_current_epoch<
     Keys: Iterator<Item = String>,
     Check: Future<Output = anyhow::Result<u64>>,
 >(
     client: &Client,
+    count_entries: impl Fn() -> anyhow::Result<u64>,
     list_keys: impl FnOnce(u64) -> Keys,
     check_input: impl Fn() -> Check,
 ) -> anyhow::Result<u64> {
-    let epoch = client.cluster().get_committee().epoch();
-    let entry_count = check_input().await?;
-    if entry_count > 1 {
-        let result =
-            client.check_unless_repeated(|| list_keys(entry_count), client.confirm_epochs());
-        result
-            .await
-            .transpose()
-            .context("cannot confirm the configuration, so this command sent no entry")?;
-        if client.cluster().get_committee().epoch() > epoch {
-            check_input().await?;
+    let check = async {
+        let epoch = client.cluster().get_committee().epoch();
+        let entry_count = check_input().await?;
+        if entry_count > 1 {
+            let result = client.confirm_epochs().await;
+            result.context("cannot confirm the configuration, so this command sent no entry")?;
+            if client.cluster().get_committee().epoch() > epoch {
+                check_input().await?;
+            }
         }
-    }
-    Ok(entry_count)
+        Ok(entry_count)
+    };
+    // No entry has the empty key, so an unreadable input is no repeat.
+    let list_all_keys = || {
+        let keys = count_entries().ok().map(list_keys);
+        let empty_key = keys.is_none().then(String::new);
+        keys.into_iter().flatten().chain(empty_key)
+    };
+    client.check_unless_repeated(list_all_keys, check).await.unwrap_or_else(&count_entries)
 }
 
 /// Checks a regular file completely first.
@@ -119,7 +130,8 @@ pub async fn read_records(client: &Client, path: PathBuf) -> anyhow::Result<Keye
             let keys = records.map_while(|record| record.ok()?.0.idempotency_key);
             keys.chain(std::iter::repeat(String::new())).take(count as usize)
         };
-        check_in_current_epoch(client, list_keys, check_records).await?;
+        let count_entries = || parse_records(&path)?.map(|record| record.map(|_| 1)).sum();
+        check_in_current_epoch(client, count_entries, list_keys, check_records).await?;
     }
     parse_records(&path)
 }

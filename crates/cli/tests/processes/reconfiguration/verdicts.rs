@@ -6,6 +6,7 @@ use nuvale_client::{
     AppendError, ClientOptions, Envelope, EnvelopeError, Error, MemberId, Rejection, StreamId,
     StreamOptions,
 };
+use nuvale_types::NodeId;
 use serde_json::json;
 
 use crate::support::{TestCluster, get_numbers, wait_until};
@@ -53,6 +54,33 @@ async fn a_keyed_command_applies_the_current_entry_limit_to_its_whole_input() {
     let path = write_records(&cluster, &[("a", 1, 1), ("b", 1, 1000), ("c", 1, 1)]);
     append(&format!("--records {path}")).expect_error(1, "nothing was appended: entry 2").await;
     assert_eq!(count_entries(&cluster).await, 2);
+}
+
+#[tokio::test]
+async fn an_input_above_a_lowered_entry_limit_is_repeated_without_a_quorum() {
+    let mut cluster = TestCluster::start(4).await;
+    let records = write_records(&cluster, &[("a", 1, 1000), ("b", 1, 1000)]);
+    let lines = write_file(&cluster, "lines", &format!("{}\n", "x".repeat(3000)).repeat(2));
+    let append_inputs = async |cluster: &TestCluster| {
+        let mut positions = Vec::new();
+        for input in
+            [format!("--records {records}"), format!("--idempotency-key c --lines {lines}")]
+        {
+            let arguments = format!("append --timeout 60s --key members/0.key {input}");
+            let receipts = cluster.invoke_from_genesis(&arguments).read_json().await;
+            positions.extend(get_numbers(&receipts, "position"));
+        }
+        positions
+    };
+    let expected_positions = append_inputs(&cluster).await;
+    cluster.change_configuration("--max-entry-bytes 1000").await;
+    cluster.append_lines(1, "after the change").await;
+    for node_id in cluster.list_nodes() {
+        let arguments = format!("read --timeout 60s --node {node_id} --min-size 6");
+        cluster.invoke_as_member(1, &arguments).read_json().await;
+    }
+    cluster.stop_nodes(&[2, 3].map(NodeId)).await.unwrap();
+    assert_eq!(append_inputs(&cluster).await, expected_positions);
 }
 
 #[tokio::test]
