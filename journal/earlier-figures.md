@@ -67,3 +67,43 @@ The same machine and method. The ledgers come from `generate_ledger`, and no run
 | | 2 GB | 0.5 | 0.63 (0.57) | 0.74 (0.72) | 0.58 (0.57) |
 
 On a busier host, single audits from MinIO reached 1.07, 1.10, 0.45 and 0.61 GB/s. The audit of 0.2 GB lasts under half a second, so its start counts. Each block has six signatures, so shorter blocks are slower: about 0.3 GB/s with one entry each.
+
+## Separate machines with 0.8.0
+
+Each column had its own seven nodes and six generator machines, with release builds in alternating runs of 10 s: four at the peak, and three at 3,000/s. The sites have 3, 2 and 2 nodes, and round trips of 3, 10 and 10 ms.
+The hosts withheld between 2% and half of a node's CPU time, and one program's runs differ by up to a factor of 2 in p50 and 3 in p99. The build preceded a correction to how starved nodes are found.
+Each cell is the median p50 (the worst) / the median p99 (the worst), in ms. No append failed.
+
+| Program | LAN, peak | Sites, peak | LAN, 3,000/s | Sites, 3,000/s |
+|---|---|---|---|---|
+| 0.8.0 | 26 (36) / 82 (117) | 32 (35) / 56 (63) | 10.2 (11.6) / 26 (30) | 30 (31) / 63 (70) |
+| With `enclave-only` | 22 (34) / 71 (86) | 27 (30) / 66 (72) | 9.8 (11.2) / 27 (29) | 18 (22) / 54 (70) |
+| With `--max-faulty 1` | 24 (29) / 80 (90) | 28 (33) / 61 (73) | 8.9 (9.8) / 24 (27) | 19 (21) / 51 (51) |
+| Release 0.7.0 | 30 (35) / 68 (145) | 34 (51) / 73 (169) | 12.1 (13.0) / 29 (32) | 24 (26) / 68 (78) |
+| Its `enclave-only` | 24 (26) / 73 (90) | 28 (35) / 63 (172) | 9.5 (9.9) / 26 (26) | 21 (23) / 59 (65) |
+| 0.8.0's p50 as a multiple of its `enclave-only`; of 0.7.0's `enclave-only` | 1.16; 1.06 | 1.20; 1.16 | 1.04; 1.07 | **1.68**; 1.43 |
+| As a multiple of 0.7.0's in the same round | 0.90 | 0.93 | 0.85 | **1.14** |
+
+In one run each at the peak on 4,000 connections, the LAN had 44 / 106 and the sites 83 / 177, against 62 / 167 and 99 / 234 for 0.7.0. For 4 s, they carried 300,000/s at 27 / 126 and 49 / 256. At 400,000/s a backlog grew,
+and appends failed after their timeout.
+
+Hops take over half of an append's time, and the slowest 1% mostly wait for a starved machine. The [journal](time-breakdown.md) has each step beside the hardware's limit.
+
+## Large clusters with 0.8.0
+
+A release build ran on separate machines with 8 cores and IFMA, with 400 members and no reads, through [`compare_builds.py`](../docs/reference/benchmarking.md#comparing-builds). The hosts were busy: over its worst 10 s, the median machine lost 3 of its cores.
+Each cell has the p50 / p99 in ms of three runs, of 10 s at the lowest and the highest rate and of 5 s between. The 31 nodes ran on three groups of machines. No append failed.
+The *floor* is a program that has only a commit's messages, CPU time and writes, and ran for 3 s.
+
+| Appends/s | 31 nodes | The floor's p50 | 100 nodes | The floor's p50 |
+|---|---|---|---|---|
+| 3,000 | 18 / 41, 18 / 44, 19 / 152 | 22, 23 | 24 / 62†, 33 / 62†, 25 / 62 | 31 |
+| 50,000 and 25,000 | 25 / 52, 29 / 72, 35 / 167 | | 26 / 43†, 34 / 74†, 27 / 87 | |
+| 100,000 and 75,000 | 34 / 76, 37 / 147, 69 / 280 | | 32 / 66†, 43 / 81†, 30 / 98 | |
+| 150,000 | 46 / 125, 39 / 80, 50 / 228 | 76, 95 | 53 / 184†, 39 / 64†, 42 / 207 | 166 |
+
+† One of six generators did not start in time, so the rate was a sixth lower. The cell is the median of the other five, of which one had 1,089 / 1,799 at the peak.
+In the third run one generator was much slower than the others, whose p99 was under 50 ms up to 75,000/s. The 31 nodes kept their leader, and the 100 changed it once or twice per run.
+
+On these hosts, the highest measured rate with p99 under 50 ms is 3,000/s for 31 nodes, in two of three runs, and none for 100 nodes. On quieter hosts, single runs of an earlier build
+reached 150,000/s with 31 nodes (20 / 33 for 2 s), and 50,000/s with 100 nodes (30 / 48 for 5 s). The journal has [where the time goes](large-cluster-time.md).

@@ -96,7 +96,7 @@ Wrong guesses:
 
 ## What I tried against those causes
 
-The group interval has its own entry. For the others, two clusters of 13 machines ran side by side. A ratio is the geometric mean over alternating pairs, with its standard error, for each cluster. **None of these changes was kept.**
+[The group interval](outside-the-nodes.md) and [the waits inside the cluster](cluster-waits.md) have their own entries. For the others, two clusters of 13 machines ran side by side. A ratio is the geometric mean over alternating pairs, with its standard error, for each cluster. **None of these changes was kept.**
 
 | Change, alone | Method | p50 | p99 |
 |---|---|---|---|
@@ -108,6 +108,7 @@ The group interval has its own entry. For the others, two clusters of 13 machine
 | A starved node sheds a third of its writers per period, not 16 | Two pairs of 10 s, with a follower that signals stop for 4 of every 9 ms on average | 0.89 ± 0.04, 1.35 ± 0.31 | 1.11 ± 0.10, 1.23 ± 0.54 |
 | A starved leader hands over | Two pairs of 10 s, with a leader that is stopped in that way | 0.86 ± 0.05, 0.83 ± 0.04 | 1.05 ± 0.14, 0.81 |
 | | Three pairs of 12 s, on slower machines | 1.11 ± 0.15, 0.97 ± 0.11 | 1.32 ± 0.33, 1.11 ± 0.22 |
+| The same, only to a faster successor | Four pairs of 12 s in one cluster, on loaded hosts. It handed over in two runs | 1.16 ± 0.10 | 1.26 ± 0.11 |
 
 - **Whole runs cannot resolve less than about 25%.** One program's p50 ranged from 30 to 50 ms within seven minutes on the same machines. Only turns within a run reach 5%.
 - **The fetch** (the commit "Fetch an origin's late batches from a voter, in turns") needs no timer, which had been [the earlier attempt's](starved-machines.md#one-slow-connection) weakness. It asks a voter whose own batch for that block has arrived,
@@ -117,4 +118,85 @@ The group interval has its own entry. For the others, two clusters of 13 machine
 - **Faster shedding** doubled the p99 of the three seconds before the fault in all four pairs. I guess that a node which is slow for a moment then moves hundreds of writers.
 - **The handover** used the large clusters' rule with the signal of shedding. It gained when the next node in turn was healthy, but starved machines often came in a row, and one run had four changes. Two timed simulations failed too:
   when all disks slow down, a leader's own latency rises before its peers' reports do, and in an overload the view passed through the three slowest machines.
-  The commit "Let the slow leader of a small cluster hand over" therefore requires a successor that was much faster in five periods, and passes both. Skipping slow successors instead would let false reports pass over honest leaders.
+  The commit "Let the slow leader of a small cluster hand over" therefore requires a successor that was much faster in five periods, and passes both. It gained nothing on real machines, and a test of two slow leaders that is expected to fail passed with it, for a reason that I did not find. Skipping slow successors instead would let false reports pass over honest leaders.
+
+## The final series
+
+1d703373 has format version 3 and the counter's witness, and no change for latency. It alternated with 0.8.0 in runs of 60 s. [The manual](../docs/reference/performance.md#separate-machines) has every run.
+
+The first series ran on 158 machines at once. Hosts withheld 29% to 42% of the main job's generators' time on average, against 3% to 20% in my earlier clusters of 26, and I blamed our own load.
+In six runs a generator needed over 5 s to open its streams, which lost the whole comparison with `enclave-only`. So I repeated the main job and the outage on 39 machines.
+Their hosts were hardly quieter: they withheld 21% to 25% from the main job's nodes, and 13% to 27% from its generators.
+
+| This version / 0.8.0, in the same round | p50 | p99 | Seconds with p99 under 50 ms |
+|---|---|---|---|
+| LAN, 39 machines, three pairs | 1.05 ± 0.04 | 0.79 ± 0.17 | 0%, and 1% for 0.8.0 |
+| Sites, 39 machines, three pairs | 0.88 ± 0.10 | 0.69 ± 0.26 | None |
+| LAN, 158 machines, one pair | 0.98 | 0.94 | None |
+| Sites, 158 machines, three pairs | 1.03 ± 0.12 | 0.91 ± 0.27 | None |
+| 31 nodes, one pair | 0.93 | 0.14 | None |
+| 100 nodes, one pair | 1.20 | 2.08 | None |
+
+The run of 100 nodes had five seconds with a p99 of 459 to 1,262 ms, without a leader change, which I did not trace. In the first series, 1,614 appends timed out after the outage with this version, and none with 0.8.0.
+Its p99 stayed near 9.5 s for seven seconds, and two leaders were replaced, for slow commits and slow proposals. In three more pairs none failed, but the longest wait was 9.8 s with this version and 9.3 s with 0.8.0, so both have little slack on such hosts.
+
+### Its table
+
+One traced run of 90 s on each network, in the first series: 58 / 164 ms on the LAN, and 100 / 265 ms across sites. **The difference from the first table is the hosts'.** The least hop on the LAN was 1.28 ms, which makes the limit 8.7 ms.
+
+| Step, mean in ms | LAN: middle half | Slowest 1% | Sites: middle half | Slowest 1% |
+|---|---|---|---|---|
+| The client queues, groups and signs | 15.9 | 48.6 | 26.2 | 109.4 |
+| Wait before a hedge or a move | 0.0 | 0.6 | 0.0 | 1.2 |
+| Hop to the origin, and its next turn | 7.7 | 33.6 | 8.7 | 17.2 |
+| The origin verifies and batches | 1.3 | 1.8 | 1.4 | 4.7 |
+| Hop to the leader, which verifies | 5.6 | 12.1 | 11.6 | 38.0 |
+| Wait for a proposal | 3.0 | 3.9 | 4.1 | 6.9 |
+| Hop to the voter | 3.3 | 4.7 | 6.2 | 5.9 |
+| The last batch, and validation | 1.3 | 7.1 | 2.3 | 17.7 |
+| Log write | 2.2 | 2.4 | 5.1 | 9.9 |
+| Wait for the lock | 2.6 | 3.3 | 9.9 | 21.0 |
+| Wait for the previous vote | 0.5 | 0.8 | 1.9 | 4.7 |
+| Counter write | 2.0 | 2.2 | 4.8 | 9.4 |
+| Hop of the vote | 3.4 | 11.2 | 8.0 | 17.9 |
+| The certificate, or the origin's own copy | 0.2 | 5.9 | 0.4 | 8.8 |
+| Index | 0.7 | 1.7 | 0.9 | 2.2 |
+| The origin's reply | 0.9 | 2.0 | 1.4 | 3.7 |
+| Hop to the client, and its next turn | 8.6 | 51.9 | 8.2 | 27.8 |
+| The client verifies | 0.0 | 1.4 | 0.0 | 0.2 |
+| Answered from another node's batch | 0.0 | 10.2 | 0.0 | 5.6 |
+| Total | 59.3 | 205.3 | 101.2 | 312.4 |
+
+| Phase, median / p99 in ms | LAN: half | 90% | Last | Sites: half | 90% | Last |
+|---|---|---|---|---|---|---|
+| Batch verified | 5.4 / 16 | 8.4 / 33 | 14.9 / 121 | 9.9 / 30 | 21.2 / 154 | 83.5 / 1183 |
+| Proposal received | 2.5 / 8 | 4.8 / 21 | 9.6 / 102 | 6.6 / 19 | 15.6 / skipped | Skipped |
+| Block validated | 3.3 / 11 | 6.4 / 48 | 15.0 / 715 | 7.8 / 24 | 25.7 / skipped | Skipped |
+| Log durable | 4.9 / 13 | 9.2 / 64 | 22.5 / 816 | 10.5 / 29 | 39.0 / skipped | Skipped |
+| Locked | 7.1 / 19 | 9.2 / 31 | 14.5 / 109 | 18.5 / 43 | 29.7 / skipped | Skipped |
+| Voted | 9.2 / 23 | 14.1 / 83 | 31.6 / 1488 | 22.7 / 52 | 56.6 / skipped | Skipped |
+| Committed | 13.9 / 38 | 16.3 / 60 | 23.8 / 715 | 36.6 / 99 | 53.2 / skipped | Skipped |
+| Clients answered | 15.2 / 41 | 18.2 / 66 | 26.8 / 780 | 38.9 / 104 | 57.4 / skipped | Skipped |
+
+| Machines | Computing | Sending | Stolen | Idle | Paused | Disk busy |
+|---|---|---|---|---|---|---|
+| LAN, five nodes | 12 to 18% | 24 to 31% | 2 to 18% | 44 to 61% | 0 to 2% | 24 to 41% |
+| LAN, the two that were most often last | 11% | 21 to 22% | **29 to 30%** | 37 to 39% | 7 to 10% | 40 to 42% |
+| LAN, the generators | 8 to 13% | 10 to 20% | **16 to 63%** | 20 to 56% | 1 to 34% | |
+| Sites, five nodes | 10 to 13% | 24 to 27% | 14 to 29% | 34 to 49% | 1 to 6% | 34 to 49% |
+| Sites, the two that were most often last | 7 to 8% | 10 to 16% | **52 to 62%** | 21 to 24% | 23 to 38% | 43 to 56% |
+| Sites, the generators | 7 to 10% | 11 to 16% | **1 to 57%** | 24 to 81% | 0 to 29% | |
+
+On the LAN, the longest step of 77% of the slowest 1% was the group or a client's hop, on a machine that lost about 5 of its 8 cores. Across sites, one node lagged so far that it skipped most phases, and the group was the longest step of 55%.
+
+## What stands in the way
+
+| Target, all missed | Obstacle | Measurement |
+|---|---|---|
+| p50 within twice the limit, on a LAN | Six hops through a tunnel whose one thread handles every packet, and a group that saves packets | The hops take 17 ms without the echoes, where the least ones take 5. The group takes 12 ms. [A shorter one](outside-the-nodes.md) lengthens the commit, and its best rule gained 8% to 16% but failed a simulated outage. [The intervals inside](cluster-waits.md) are at a flat optimum |
+| p99 under 50 ms there, overall and in 95% of the seconds | Starved machines, generators included, and links that stall for 200 ms | With the group's wait subtracted altogether, the first table's LAN run still has a p99 of 84 ms, and each of its 12 periods of 10 s has 50 to 149. No change to the nodes reaches a starved client |
+| 0.7 times the p50 and p99 of 0.8.0 across sites. The p99 ratio of 0.69 is within its error of 1 | The same. The group is the only large step that is no hop or write | Removing it at no cost would give 0.71 and 0.74 |
+| p50 within 15% of `enclave-only` across sites | The echo round | The wait for the lock is 3.2 of 41 ms, and the fifth vote comes from a slower machine than the fourth. The ratio was last 1.2, and was not measured again |
+| p99 under 50 ms with 31 and 100 nodes | Two more hops, for the relay and the collector, on the same hosts | The medians alone were 50 and 47 ms. With a draft of the shorter group on quieter hosts, [31 nodes had 28 / 61 and 32 / 69](cluster-waits.md#after-the-shorter-group-interval) |
+
+What the ledger itself adds to the tail is the group interval's reaction to a stall. A starved leader is the other cause within its reach, but only with a choice of the successor that faulty nodes cannot steer.

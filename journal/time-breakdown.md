@@ -103,7 +103,7 @@ Even so, every node was idle for a fifth of the time or more, and no disk was bu
 
 The question for separate machines: what do the table, the breaking rate and the ratios to 0.7.0, `enclave-only` and `--max-faulty 1` look like for the release build?
 
-Four other groups of machines ran a8f0ad45 with link-time optimization, which has [the shedding of starved nodes](starved-machines.md), with averaged reports. [The manual](../docs/reference/performance.md#separate-machines) has the ratios.
+Four other groups of machines ran a8f0ad45 with link-time optimization, which has [the shedding of starved nodes](starved-machines.md), with averaged reports. [The figures of 0.8.0](earlier-figures.md#separate-machines-with-080) have the ratios.
 These hosts were less loaded than those above, so **the difference between the two tables is no gain of the code.** The least hop on the LAN was 0.83 ms.
 
 | p50 / p99 in ms | LAN | Sites |

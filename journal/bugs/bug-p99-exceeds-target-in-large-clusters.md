@@ -6,7 +6,7 @@
 
 **Cause:** See [large-clusters.md](../large-clusters.md).
 
-**Fix:** [Roles](../large-cluster-roles.md) and the echo round bring 31 nodes under 50 ms. 100 nodes remain above it at the peak.
+**Fix:** [Roles](../large-cluster-roles.md) and the echo round lowered it. In [runs of a minute](../slow-seconds.md#the-final-series), both sizes remain above 50 ms at the peak.
 
 **Failed attempts:** None recorded.
 
