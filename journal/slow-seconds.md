@@ -193,7 +193,7 @@ On the LAN, the longest step of 77% of the slowest 1% was the group or a client'
 
 | Target, all missed | Obstacle | Measurement |
 |---|---|---|
-| p50 within twice the limit, on a LAN | Six hops through a tunnel whose one thread handles every packet, and a group that saves packets | The hops take 17 ms without the echoes, where the least ones take 5. The group takes 12 ms. [A shorter one](outside-the-nodes.md) lengthens the commit, and its best rule gained 8% to 16% but failed a simulated outage. [The intervals inside](cluster-waits.md) are at a flat optimum |
+| p50 within twice the limit, on a LAN | Six hops through a tunnel whose one thread handles every packet, and a group that saves packets | Five of them take 17 ms, against 4.3 at the least. The group takes 12 ms. [A shorter one](outside-the-nodes.md) lengthens the commit, and its best rule gained 8% to 16% but failed a simulated outage. [The intervals inside](cluster-waits.md) are at a flat optimum |
 | p99 under 50 ms there, overall and in 95% of the seconds | Starved machines, generators included, and links that stall for 200 ms | With the group's wait subtracted altogether, the first table's LAN run still has a p99 of 84 ms, and each of its 12 periods of 10 s has 50 to 149. No change to the nodes reaches a starved client |
 | 0.7 times the p50 and p99 of 0.8.0 across sites. The p99 ratio of 0.69 is within its error of 1 | The same. The group is the only large step that is no hop or write | Removing it at no cost would give 0.71 and 0.74 |
 | p50 within 15% of `enclave-only` across sites | The echo round | The wait for the lock is 3.2 of 41 ms, and the fifth vote comes from a slower machine than the fourth. The ratio was last 1.2, and was not measured again |
