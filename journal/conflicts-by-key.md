@@ -195,3 +195,16 @@ A commit that allocates a table, which happens twice per epoch, took up to 2.7 m
 A clone of the state copies up to 4,095 records and one pointer per 4,096 of the current generation.
 
 With half of all keys sent twice at the peak, runs on separate machines had three leader changes each. Their cause has not been traced: the candidates are overload, and V1's timing of own batches that conflicts have made useless.
+
+## What entries without keys pay
+
+A quiet 32-core machine without IFMA ran 09b6eb2c and 094edd06 alternately, three times each. The second has format version 3 and [the counter's witness](counter-witness.md), which these runs do not separate. No request failed.
+
+| Load: p50 / p99 in ms of each run | Before | After | Median cores of the nodes |
+|---|---|---|---|
+| 3,000/s | 4.1 / 6.1, 4.0 / 6.0, 4.2 / 6.2 | 4.2 / 6.3, 4.4 / 6.5, 4.5 / 6.6 | 5.9, 6.4 |
+| The peak on 4,000 connections | 33.8 / 51.1, 36.8 / 60.7, 33.4 / 50.1 | 34.3 / 47.7, 34.7 / 46.1, 33.1 / 44.4 | 15.8, 16.0 |
+| The peak on 400 connections | 10.1 / 17.4, 13.2 / 655, 11.2 / 409 | 11.8 / 409, 11.9 / 548, 12.9 / 580 | 12.9, 12.9 |
+
+So the average load pays 0.3 ms and half a core. The last row's stalls fit [the disk's slowdown](stalls.md), and were not traced. With a second series against 0.8.0, they came in six of six runs of version 3
+and in four of six earlier ones, so these runs do not exclude that the witness's flush makes them likelier.

@@ -107,3 +107,17 @@ In the third run one generator was much slower than the others, whose p99 was un
 
 On these hosts, the highest measured rate with p99 under 50 ms is 3,000/s for 31 nodes, in two of three runs, and none for 100 nodes. On quieter hosts, single runs of an earlier build
 reached 150,000/s with 31 nodes (20 / 33 for 2 s), and 50,000/s with 100 nodes (30 / 48 for 5 s). The journal has [where the time goes](large-cluster-time.md).
+
+## One machine, before format version 3
+
+The medians of three alternating runs, with the worst p99 in parentheses. Another machine had 35.7 / 49.5 (70.1) ms on 4,000 connections.
+
+| Load | p50 / p99 (ms) | Cores; MiB | 0.7.0, alternating: p50 / p99 (ms) | 0.7.0: cores; MiB |
+|---|---|---|---|---|
+| 150,000/s, the peak, for 15 s | 11.3 / **488** (543) | 12.9; 392 | 14.0 / 893 (1,133) | 16.2; 339 |
+| The same with `enclave-only` | 10.7 / **585** (1,118) | 13.0; 363 | 13.7 / 932 (1,622) | 16.4; 333 |
+| The peak with two followers down | 9.6 / 14.2 (14.2) | 10.4; 289 | 19.9 / 28.1 (28.3) | 11.1; 270 |
+| The peak, evenly on 4,000 connections | 33.4 / 47.6 (48.4) | 15.9; 366 | 56.9 / 172 (268) | 18.7; 356 |
+| 3,000/s, the average | 4.1 / 6.0 (**6.2**) | 5.9; 214 | 5.3 / 17.5 (27.0) | 8.2; 158 |
+| 31 nodes at 15,000/s | 19.6 / 34.6 (**69.5**) | 21.9; 303 | 69.0 / 163 (202) | 22.8; 181 |
+| 400,000/s, above the disk's rate | 1,022 / 10,002 (10,002) | 3.3; 397 | 186 / 2,650 (10,011) | 10.8; 326 |
