@@ -13,4 +13,4 @@ no signature after an outage, crashes at exit (33 of 40 runs), five failed login
 | Another PIN while logged in | Accepting it hides a wrong PIN until the next login. Refusing it breaks a rotation of the PIN | Log out and let the token decide. Other keys repeat their signature on a new session |
 | The exit | Joining the threads hangs with the HSM. `_exit` skips the application's handlers | A handler that waits 3 s. It is registered again after the first signature, so that it precedes a library's late handlers |
 
-**Limits.** A call that never returns prevents a new initialization, and a `C_Login` that never returns prevents new sessions on its token. Both need a restart. A second login beside the hung one could repeat a PIN that the token has refused, so none is tried; `test_known_issue_a_key_loads_after_a_login_that_never_returns` shows it. If other code of the process has logged in, a PIN stays unchecked.
+**Limits.** A call that never returns prevents a new initialization, and [two logins that never return](bugs/bug-hung-login-blocked-new-sessions.md) prevent new sessions on their token. Both need a restart. If other code of the process has logged in, a PIN stays unchecked.

@@ -89,7 +89,11 @@ impl Token {
         let session =
             if is_writable { library.open_rw_session(slot) } else { library.open_ro_session(slot) };
         let session = session.map_err(convert_error)?;
-        get_login_state(&token).lock().log_in(&session, &token, self.pin.as_deref())?;
+        get_login_state(&token).wait_for_turn(&token).log_in(
+            &session,
+            &token,
+            self.pin.as_deref(),
+        )?;
         Ok(session)
     }
 
@@ -98,10 +102,10 @@ impl Token {
         let (slot, token) = self.find_slot()?;
         let session = self.module.library.open_ro_session(slot).map_err(convert_error)?;
         let state = get_login_state(&token);
-        let mut state = state.lock();
+        let turn = state.wait_for_turn(&token);
         if self.pin.is_some() && !is_logged_in(&session)? {
             let pin = self.uri.reread_pin().or_else(|| self.pin.clone());
-            state.log_in(&session, &token, pin.as_deref())?;
+            turn.log_in(&session, &token, pin.as_deref())?;
         }
         Ok(session)
     }

@@ -7,7 +7,6 @@ from pathlib import Path
 
 import pytest
 
-from failure_support import expect_failure
 from hsm_support import SOFTHSM_PATH, create_member_key
 from support import BINARY, LocalCluster, run_command
 
@@ -186,18 +185,29 @@ def test_a_readable_pin_file_is_reported(run_program: RunProgram) -> None:
     run_program(program, expected_error="other users can read the secret")
 
 
-def test_known_issue_a_key_loads_after_a_login_that_never_returns(run_program: RunProgram) -> None:
-    output = run_program("""
-        from threading import Thread
+def test_a_key_loads_after_a_login_that_never_returns(run_program: RunProgram) -> None:
+    run_program("""
+        from concurrent.futures import ThreadPoolExecutor
         Path("hung").touch()
-        def try_connect():
-            try: return bool(connect())
-            except nuvale.UnavailableError: return False
-        thread = Thread(target=try_connect)
-        thread.start()
+        first = ThreadPoolExecutor().submit(connect)
         wait_for_calls("hung", 1)
         Path("hung").unlink()
-        print(try_connect())
-        thread.join()
+        connect().open_stream().append(b"entry")
+        assert isinstance(first.exception(), nuvale.UnavailableError)
     """)
-    expect_failure(output == "True\n")
+
+
+@pytest.mark.parametrize(("fault", "expected_count"), [("none", 2), ("count_low", 1)])
+def test_hung_logins_leave_the_token_a_try(
+    run_program: RunProgram, fault: str, expected_count: int
+) -> None:
+    run_program(f"""
+        from concurrent.futures import ThreadPoolExecutor
+        Path("{fault}").touch()
+        Path("hung").touch()
+        pool = ThreadPoolExecutor(4)
+        for future in [pool.submit(connect) for _ in range(4)]:
+            assert isinstance(future.exception(), nuvale.UnavailableError)
+        wait_for_calls("hung", {expected_count})
+        assert count_calls("hung") == {expected_count}
+    """)

@@ -59,6 +59,7 @@ static CK_RV get_token_info(CK_SLOT_ID slot, CK_TOKEN_INFO *info) {
     CK_RV result = target->C_GetTokenInfo(slot, info);
     if (result != CKR_OK) log_call("unreadable");
     if (has_fault("final_try")) info->flags |= CKF_USER_PIN_FINAL_TRY;
+    if (has_fault("count_low")) info->flags |= CKF_USER_PIN_COUNT_LOW;
     if (has_fault("blank_clock")) {
         info->flags |= CKF_CLOCK_ON_TOKEN;
         memset(info->utcTime, ' ', sizeof info->utcTime);
