@@ -45,6 +45,10 @@ impl Frame {
         }
     }
 
+    pub fn has_batch(&self) -> bool {
+        matches!(self, Self::Batch(_) | Self::BatchToRelay(..) | Self::RelayedBatch(..))
+    }
+
     pub fn get_kind(&self) -> u8 {
         self.get_parts().0
     }

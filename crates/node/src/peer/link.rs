@@ -47,6 +47,8 @@ pub struct Link {
     is_connected: AtomicBool,
     /// See `Message::PauseLiveTraffic`.
     is_live_traffic_paused: AtomicBool,
+    /// C9: the newest epoch does not list the peer, so it supplies blocks and gets no payload.
+    pub is_removed: AtomicBool,
     pub handshake_log: HandshakeLog,
     /// The newest report on the current control connection, and when it arrived.
     pub health_report: Mutex<Option<(Instant, Bytes)>>,
@@ -81,6 +83,7 @@ impl Link {
             is_retired: Mutex::new(false),
             is_connected: AtomicBool::new(false),
             is_live_traffic_paused: AtomicBool::new(false),
+            is_removed: AtomicBool::new(false),
             handshake_log: HandshakeLog::default(),
             health_report: Mutex::default(),
             channels,
@@ -143,6 +146,9 @@ impl Link {
 
     /// Without a connection, the frame is lost.
     pub fn send_frame(&self, channel: Channel, frame: Frame) {
+        if frame.has_batch() && self.is_removed.load(Ordering::Relaxed) {
+            return;
+        }
         if let Some(socket) = self.find_socket(channel) {
             socket.queue_frame(frame);
             socket.flush_frames();
@@ -154,7 +160,8 @@ impl Link {
     }
 
     pub fn try_start_read(&self) -> Option<OwnedSemaphorePermit> {
-        self.read_permits.clone().try_acquire_owned().ok()
+        let permit = self.read_permits.clone().try_acquire_owned().ok();
+        permit.filter(|_| !self.is_removed.load(Ordering::Relaxed))
     }
 
     pub fn record_activity(&self, channel: Channel) {

@@ -21,7 +21,8 @@ use super::link::{Link, SOCKET_BUFFER_BYTES};
 use super::reader::{MAX_INLINE_BYTES, MIN_UNLOADED_DURATION};
 use super::socket::PeerSocket;
 use super::{
-    Frame, Inbound, InlineReaders, JoinHandler, OpenConnection, PeerInputs, PeerReaders, Reader,
+    Frame, Inbound, InlineReaders, JoinHandler, OpenConnection, PeerInputs, PeerReaders, Peers,
+    Reader,
 };
 use crate::events::EventSender;
 use crate::listener::buffer_socket;
@@ -38,7 +39,7 @@ impl JoinHandler for NoJoins {
     fn queue_reply(&self, _: NodeId, _: PublicKey, _: JoinReply) {}
 }
 
-async fn connect_sockets() -> [PeerSocket; 2] {
+async fn connect_sockets(metrics: Arc<Metrics>) -> [PeerSocket; 2] {
     let (listener, key) =
         (TcpListener::bind("127.0.0.1:0").await.unwrap(), derive_host_key(NodeId(0)));
     let dialed = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
@@ -51,7 +52,7 @@ async fn connect_sockets() -> [PeerSocket; 2] {
     );
     let (client, server) = (client.unwrap().into_inner(), server.unwrap().into_inner());
     [TlsSocket::new(client.0, client.1), TlsSocket::new(server.0, server.1)]
-        .map(|socket| PeerSocket::new(socket.unwrap(), Arc::new(Metrics::new())))
+        .map(|socket| PeerSocket::new(socket.unwrap(), metrics.clone()))
 }
 
 /// Node 0 with an inline payload connection from node 1. One thread runs both event loops.
@@ -66,7 +67,8 @@ struct TestNode {
 
 impl TestNode {
     async fn start() -> Self {
-        let ([sender, socket], committee) = (connect_sockets().await, build_committee(4, 1));
+        let ([sender, socket], committee) =
+            (connect_sockets(Arc::new(Metrics::new())).await, build_committee(4, 1));
         let [own, peer] = [0, 1].map(|index| committee.configuration().nodes[index].clone());
         let (epochs, events) = (EpochChain::from_committee(committee), EventSender::new(drop));
         let committee = watch::channel(epochs.current().clone()).1;
@@ -173,4 +175,23 @@ async fn a_connection_with_a_batch_of_the_next_epoch_stays_on_the_payload_thread
     node.send_batch(2, Epoch(0), 10);
     node.run_until(|node| node.deliveries.borrow().len() == 2);
     assert_eq!(node.deliveries.take()[1], (2, false));
+}
+
+#[tokio::test]
+async fn a_removed_node_gets_requests_and_no_payload() {
+    let (outgoing, committee) = (build_committee(5, 1), Arc::new(build_committee(4, 1)));
+    let (peers, nodes) = (Peers::default(), &outgoing.configuration().nodes);
+    let start_link = |identity: &_| Link::new(identity, EventSender::new(drop)).0;
+    peers.apply_committee(&committee, nodes, NodeId(0), None, start_link);
+    for (node, is_removed) in [(&nodes[3], false), (&nodes[4], true)] {
+        let metrics = Arc::new(Metrics::new());
+        let [socket, _recipient] = connect_sockets(metrics.clone()).await;
+        let link = peers.find_link(&node.host_key).unwrap();
+        link.set_connection(Channel::Payload, Some(Arc::new(socket)));
+        for frame in [Frame::Batch(vec![1].into()), Frame::Message(vec![1].into())] {
+            peers.send_frame(node.id, Channel::Payload, frame);
+        }
+        assert_eq!(metrics.sent_frames.get(), if is_removed { 1 } else { 2 });
+        assert_eq!(peers.try_start_read(node.id).is_none(), is_removed);
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -140,7 +141,7 @@ impl Peers {
         self.topology.read().links.get(&peer)?.handshake_log.mismatch.lock().clone()
     }
 
-    /// Limits the storage reads that run for one peer at a time.
+    /// Limits the storage reads that run for one peer at a time. A removed node gets none.
     pub fn try_start_read(&self, peer: NodeId) -> Option<OwnedSemaphorePermit> {
         self.topology.read().links.get(&peer)?.try_start_read()
     }
@@ -167,7 +168,8 @@ impl Peers {
             link.retire();
         }
         for identity in linked_nodes.iter().filter(|identity| identity.id != own_id) {
-            topology.links.entry(identity.id).or_insert_with(|| start_link(identity));
+            let link = topology.links.entry(identity.id).or_insert_with(|| start_link(identity));
+            link.is_removed.store(committee.find_node(identity.id).is_none(), Ordering::Relaxed);
         }
         // `linked_nodes` may be of a later epoch than `committee`, and every route needs a link.
         let node_ids: Vec<_> = (committee.configuration().iter_all_nodes().map(|node| node.id))
