@@ -10,7 +10,6 @@ import pytest
 from full_disk_support import mount_disk
 from support import TIMEOUT_S, LocalCluster, wait_until
 
-CATCH_UP_TIMEOUT_S = 10
 COMMITTED_SIZE = ("nuvale_committed_size",)
 DISK_FULL = ("nuvale_storage_disk_full",)
 
@@ -36,8 +35,9 @@ def append_batches(cluster, batch_count, payloads):
 
 
 def wait_for_catch_up(cluster, data_directory):
-    """Requires 20 consecutive samples, because commits precede the log's writes."""
-    samples = []
+    """Requires 20 consecutive samples, because commits precede the log's writes. The defects stop
+    the node for good, so the timeout restarts whenever it has committed more."""
+    samples, sizes = [], [None]
 
     def has_caught_up():
         metrics = cluster.get_metrics(0)
@@ -45,10 +45,15 @@ def wait_for_catch_up(cluster, data_directory):
             metrics.get(DISK_FULL) == 0
             and metrics.get(COMMITTED_SIZE) == cluster.get_metrics(1)[COMMITTED_SIZE]
         )
+        sizes.append(metrics.get(COMMITTED_SIZE))
         return sum(samples[-20:]) == 20
 
+    def has_progressed():
+        return has_caught_up() or sizes[-1] != sizes[-2]
+
     try:
-        wait_until(has_caught_up, "node 0 has caught up", 0.1, CATCH_UP_TIMEOUT_S)
+        while sum(samples[-20:]) < 20:
+            wait_until(has_progressed, "node 0 has caught up", 0.1)
     except AssertionError as error:
         readiness = cluster.request_path(0, "/readyz")
         free_bytes = shutil.disk_usage(data_directory).free

@@ -149,9 +149,9 @@ async fn one_entry_on_an_idle_ledger_exposes_the_leader() {
 #[tokio::test]
 async fn check_reports_p2_for_an_enclave_only_ledger() {
     let (cluster, mut pinned) = start_pinned_cluster(CommitRule::EnclaveOnly, 8).await;
-    let load = RecordedLoad::start(&cluster, LoadShape { timeout_s: 3, ..LoadShape::LIGHT }).await;
+    // On a slow machine, the load would end before a later fault.
     pinned.set_fault(&cluster, pinned.leader_id, "pair-batches,equivocate").await;
-    let (_, check) = load.finish(&cluster).await;
+    let (_, check) = RecordedLoad::spawn_bench(&cluster, LoadShape::LIGHT).finish(&cluster).await;
     let report = check.expect_exit_code(1).stdout;
     assert!(report.contains("P2"), "{report}");
 }

@@ -47,6 +47,14 @@ pub async fn get_committed_size(cluster: &TestCluster) -> u64 {
 impl RecordedLoad {
     /// Returns once a tenth of the load is committed.
     pub async fn start(cluster: &TestCluster, shape: LoadShape) -> Self {
+        let load = Self::spawn_bench(cluster, shape);
+        let expected_size = u64::from(shape.rate * shape.duration_s / 10);
+        let has_begun = async || get_committed_size(cluster).await >= expected_size;
+        wait_until("the load has begun", has_begun).await;
+        load
+    }
+
+    pub fn spawn_bench(cluster: &TestCluster, shape: LoadShape) -> Self {
         let [workload_file, history_file, report_file] = ["load.toml", "load.history", "load.json"]
             .map(|name| cluster.get_directory().path().join(name));
         fs::write(&workload_file, format_workload(cluster.get_genesis().members.len(), shape))
@@ -56,11 +64,7 @@ impl RecordedLoad {
             .with_path("--workload", workload_file)
             .with_path("--history", &history_file)
             .with_path("--json", &report_file);
-        let bench = tokio::spawn(bench.run());
-        let expected_size = u64::from(shape.rate * shape.duration_s / 10);
-        let has_begun = async || get_committed_size(cluster).await >= expected_size;
-        wait_until("the load has begun", has_begun).await;
-        Self { bench, history_file, report_file }
+        Self { bench: tokio::spawn(bench.run()), history_file, report_file }
     }
 
     pub async fn wait_until_sent(&self) {

@@ -98,8 +98,7 @@ async fn one_entry_on_an_idle_ledger_exposes_the_leader() {
 async fn check_reports_p2_for_an_enclave_only_ledger() {
     let check = repeat_injection(async || {
         let cluster = start_cluster(CommitRule::EnclaveOnly, 8).await;
-        let shape = LoadShape { timeout_s: 3, ..LoadShape::LIGHT };
-        let load = RecordedLoad::start(&cluster, shape).await;
+        let load = RecordedLoad::start(&cluster, LoadShape::LIGHT).await;
         let (view, leader) = find_view_and_leader(&cluster).await;
         set_behavior(&cluster, leader, "equivocate").await;
         let (_, check) = load.finish(&cluster).await;
