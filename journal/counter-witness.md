@@ -48,6 +48,6 @@ or echoes of two processes in one view. Each of six mutations violates one of th
 - A node whose data disk hangs signs no report. A start may wait for one write of the counter.
 - The simulator's witness takes no time, so timed simulations omit these costs. They have not been measured.
 
-## What remains
+## Disaster recovery
 
-`recovery export` does not read the witness. It treats an old counter as before (C6).
+`recovery export` [compares the log with the witness](bugs/bug-export-ignored-the-witness.md) if the counter is behind it (C6).

@@ -166,6 +166,8 @@ impl Network {
             // All nodes are connected directly, so no message has a relay.
             Output::SetRoles(_) => return,
             Output::StoreEvidence(evidence) => return assert_eq!(evidence.node_id, FAULTY_NODE_ID),
+            // No node restarts here.
+            Output::SpoolVotes(_) => return,
             Output::StoreEpochs(_) => panic!("no operator has signed a recovery plan"),
             Output::ServePage { recipient, epoch, request } => {
                 let page = nuvale_consensus::BlockPage::from_blocks(request, &[], None);

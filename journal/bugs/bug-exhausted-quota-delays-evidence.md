@@ -24,3 +24,12 @@ find a common slot in two sets without exchanging data in proportion to them, bu
 
 **Tests:** `an_exhausted_quota_delays_no_evidence`, `reached_slots_overtake_the_padding_in_a_shared_list` and `a_repeated_page_with_priority_records_pauses_no_peer`.
 `known_issue_padding_in_reached_slots_delays_no_evidence` is expected to fail.
+
+## Padding in reached slots: what no design avoids
+
+Let the signer give node A invented votes for a set X of heights, and node B other invented votes for a set Y, without their headers. A proof exists exactly if X and Y intersect.
+Deciding that takes communication in proportion to the sets' size, also with randomness (set disjointness). No order of the records helps, because the signer chooses the common height after it knows the order.
+Nor is the padding a proof by itself: an honest node can vote for a block that loses to another of its view. So the delay grows with the padding in every design.
+
+That does not justify the rate of about 1,000 votes per second, so the issue stays open. No vote is lost. One design was worked out and not built: a node skips its 200 ms between requests while a peer's pages are full or a peer lags.
+A faulty peer can claim either state at no cost, and would then drive continuous flushes on the disk that votes wait for. That trades a late proof, which needs a broken enclave, for slower commits, which would need only a faulty host.

@@ -66,3 +66,8 @@ Sharing only a window's first vote would miss a fork above it, so a fix needs a 
 The list has since got [replaceable entries](../evidence.md#one-vote-per-view-replaces-the-samples), and that test passes. The two tests of a recipient's crash now start with `assumption_`.
 
 [An invalid vote](bug-invalid-vote-displaces-a-valid-one.md) and [a full disk](bug-full-disk-loses-received-votes.md) were fixed later.
+
+## The spool
+
+The 1.5 s are now 20 ms and one write: see [the spool](../vote-spool.md). `a_first_vote_survives_a_crash_of_its_only_recipient` passes, and `assumption_a_first_vote_survives_a_crash_that_precedes_its_write` shows the rest.
+`a_spooled_vote_survives_two_crashes_that_precede_the_store` and `received_votes_reach_the_statement_store_after_a_crash` test the witness and the real node.

@@ -8,7 +8,7 @@ use nuvale_types::{Block, NodeId, VerifiedBatch, VerifiedEvidence};
 
 #[cfg(doc)]
 use crate::Output;
-use crate::{EnclaveChannel, Envelope, StoreResponse};
+use crate::{EnclaveChannel, Envelope, SpooledVote, StoreResponse};
 
 #[derive(Clone, Debug)]
 pub enum Input {
@@ -41,6 +41,8 @@ pub enum Input {
     EnclaveRestarted(Box<Counter>),
     /// Answers [`Output::StoreStatements`]. The first input after a start is that of [`crate::load_statement_store`].
     StatementsStored(StoreResponse),
+    /// At a start: what the previous process has kept of its [`Output::SpoolVotes`].
+    SpooledVotes(Vec<SpooledVote>),
     /// Evidence that was found outside the protocol.
     Evidence(VerifiedEvidence),
     /// From now on, the wall clock is this far ahead of the time that the replica is given, which is

@@ -34,8 +34,9 @@ mod transfer;
 
 pub use self::core::{BlockKey, Report, ReportedChain, Selection, select_base};
 pub use evidence::{
-    CommittedBlocks, KeyValue, MemoryStore, OrderedMap, ShareCursor, StatementPage,
-    StatementRecord, StoreRequest, StoreResponse, handle_store_request, load_statement_store,
+    CommittedBlocks, KeyValue, MemoryStore, OrderedMap, SPOOL_RETENTION, ShareCursor, SpooledVote,
+    StatementPage, StatementRecord, StoreRequest, StoreResponse, handle_store_request,
+    load_statement_store,
 };
 pub use input::Input;
 pub use join::{

@@ -9,7 +9,7 @@ use nuvale_flow::DiscardedBatch;
 use nuvale_flow::peer::Roles;
 use nuvale_types::{Batch, Epoch, EpochChain, NodeId, VerifiedEvidence};
 
-use crate::{Envelope, Message, PageRequest, StoreRequest};
+use crate::{Envelope, Message, PageRequest, SpooledVote, StoreRequest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recipients {
@@ -42,6 +42,7 @@ pub enum Output {
     CallEnclave(EnclaveChannel, Request),
     /// Make these blocks readable and acknowledge their entries. They were appended earlier.
     Commit(Commit),
+    /// P5: make it durable on another thread.
     StoreEvidence(VerifiedEvidence),
     /// C5: the last proof is a recovery proof from a peer. Make the proofs durable before any later
     /// output, and pass them to `Replica::install_recovery_plans` at every later start.
@@ -54,6 +55,9 @@ pub enum Output {
     },
     /// Run [`crate::handle_store_request`] on another thread, and answer with `Input::StatementsStored`.
     StoreStatements(StoreRequest),
+    /// P5: make these durable on another thread, keep them for [`crate::SPOOL_RETENTION`], and pass those that
+    /// remain to the next process as `Input::SpooledVotes`.
+    SpoolVotes(Vec<SpooledVote>),
 }
 
 /// The outputs that the driver has not taken yet.

@@ -137,7 +137,9 @@ impl ClusterView<'_> {
         let cluster = self.assess_cluster(measurements);
         // Fetching a large history takes days, in which the node serves and votes like any other.
         let is_tolerated = |kind: CauseKind| {
-            kind.is_impairment() && (!kind.is_copy_incomplete() || self.count_spare_copies() > 0)
+            kind.is_impairment()
+                && kind != CauseKind::StatementStoreBlocked
+                && (!kind.is_copy_incomplete() || self.count_spare_copies() > 0)
         };
         let own_cause = own_causes.find(|cause| !is_tolerated(cause.kind));
         Health { cause: cluster.find_cause(self.node_id, own_cause), cluster: Some(cluster) }

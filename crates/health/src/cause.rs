@@ -40,6 +40,7 @@ pub enum CauseKind {
     ClockWrong,
     BlockTimeAhead,
     KeyIndexIncomplete,
+    StatementStoreBlocked,
 }
 
 /// A cause despite which a node votes. Every other cause makes it unavailable.
@@ -52,6 +53,11 @@ pub(crate) struct Impairment {
 }
 
 pub(crate) const IMPAIRMENTS: &[Impairment] = &[
+    Impairment {
+        kind: CauseKind::StatementStoreBlocked,
+        description: "The statement store is blocked",
+        runbook: "Node not ready",
+    },
     Impairment {
         kind: CauseKind::ArchiveFailing,
         description: "The archive is failing",

@@ -23,6 +23,8 @@ pub struct Measurements {
     pub step_age: Duration,
     /// The age of the oldest write that is not durable yet.
     pub write_age: Duration,
+    /// For how long the statement store has waited for one read or write of its files.
+    pub statement_call_age: Duration,
     pub is_disk_full: bool,
     /// The enclave has no counter, and no space to write one.
     pub is_counter_disk_full: bool,
@@ -66,6 +68,7 @@ impl Measurements {
             removal_epoch: None,
             step_age: Duration::ZERO,
             write_age: Duration::ZERO,
+            statement_call_age: Duration::ZERO,
             is_disk_full: false,
             is_counter_disk_full: false,
             disk_error: None,
@@ -138,6 +141,11 @@ impl Measurements {
             }),
             (state == NodeState::Rejoining)
                 .then(|| Rejoining.with_message("the node has not voted since it started")),
+            check_age(
+                self.statement_call_age,
+                StatementStoreBlocked,
+                "it finds no evidence: its statement store has been blocked",
+            ),
             self.missing_entry_count.map(|count| {
                 HistoryMissing.with_message(format!("it lacks {count} entries of the history"))
             }),

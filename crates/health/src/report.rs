@@ -62,10 +62,11 @@ impl HealthReport {
     /// The same report for a peer of release 0.8.0, which discards one with a cause that it does not know.
     pub fn replace_new_causes(&self) -> Self {
         let replace_cause = |&kind| match kind {
-            CauseKind::KeyIndexIncomplete => CauseKind::HistoryMissing,
-            kind => kind,
+            CauseKind::KeyIndexIncomplete => Some(CauseKind::HistoryMissing),
+            CauseKind::StatementStoreBlocked => None,
+            kind => Some(kind),
         };
-        Self { causes: self.causes.iter().map(replace_cause).collect(), ..self.clone() }
+        Self { causes: self.causes.iter().filter_map(replace_cause).collect(), ..self.clone() }
     }
 
     /// Whether peers should get this report at once if they have `previous`.

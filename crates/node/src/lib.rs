@@ -55,9 +55,10 @@ mod stored_blocks;
 mod threads;
 mod timings;
 mod trace;
+mod vote_spool;
 
 pub use self::dirty_marker::{get_last_restore_file, has_unrecorded_restore};
-pub use self::enclave::EnclaveSource;
+pub use self::enclave::{EnclaveSource, StoredWitness};
 pub use self::identity::MismatchError;
 pub use self::join::{SignedLosses, get_installed_loss_file, read_resume_states};
 pub use self::resources::{FaultInjector, NodeOptions, fetch_counter, get_restore_marker_file};

@@ -14,6 +14,7 @@ use nuvale_storage::{Ledger, StatementFile, StatementTable, install_statement_pa
 use nuvale_types::{Block, Epoch, Header, Height};
 
 use crate::events::EventSender;
+use crate::health::CallTimer;
 
 /// A faulty peer chooses the blocks that a request reads, and an unreachable archive makes each read
 /// wait for a timeout.
@@ -23,6 +24,8 @@ pub struct StatementWriter {
     pub file: StatementFile,
     pub ledger: Arc<Ledger>,
     pub events: EventSender,
+    /// Runs while the thread waits for the store's files. A faulty peer chooses how long the rest of a request takes.
+    pub call_timer: CallTimer,
 }
 
 impl StatementWriter {
@@ -30,9 +33,9 @@ impl StatementWriter {
     pub fn load_statement_store(&mut self) -> anyhow::Result<()> {
         install_statement_panic_hook();
         let epochs = self.ledger.get_epochs();
-        let response = self
-            .file
-            .run_read_transaction(|table| load_statement_store(&mut Store(table), &epochs))?;
+        let response = self.file.run_read_transaction(|table| {
+            load_statement_store(&mut Store { table, call_timer: &self.call_timer }, &epochs)
+        })?;
         self.events.send_input(Input::StatementsStored(response));
         Ok(())
     }
@@ -41,9 +44,15 @@ impl StatementWriter {
     pub fn run(mut self, requests: &Receiver<StoreRequest>) -> anyhow::Result<()> {
         for request in requests {
             let blocks = Blocks { ledger: &self.ledger, failed_read_time: Cell::default() };
+            let call_timer = &self.call_timer;
             let response = self.ledger.space().retry_write(|| {
-                self.file.run_transaction(|table| {
-                    handle_store_request(&mut Store(table), &blocks, request.clone())
+                call_timer.run_call(|| {
+                    self.file.run_transaction(|table| {
+                        let mut store = Store { table, call_timer };
+                        call_timer.run_untimed(|| {
+                            handle_store_request(&mut store, &blocks, request.clone())
+                        })
+                    })
                 })
             })?;
             self.events.send_input(Input::StatementsStored(response));
@@ -52,23 +61,26 @@ impl StatementWriter {
     }
 }
 
-struct Store<'table>(&'table mut StatementTable);
+struct Store<'table> {
+    table: &'table mut StatementTable,
+    call_timer: &'table CallTimer,
+}
 
 impl OrderedMap for Store<'_> {
     fn get_value(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.0.get_value(key)
+        self.call_timer.run_call(|| self.table.get_value(key))
     }
 
     fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) {
-        self.0.set_value(key, value)
+        self.call_timer.run_call(|| self.table.set_value(key, value))
     }
 
     fn find_first(&self, keys: Range<&[u8]>) -> Option<KeyValue> {
-        self.0.find_first(keys)
+        self.call_timer.run_call(|| self.table.find_first(keys))
     }
 
     fn find_last(&self, keys: Range<&[u8]>) -> Option<KeyValue> {
-        self.0.find_last(keys)
+        self.call_timer.run_call(|| self.table.find_last(keys))
     }
 }
 

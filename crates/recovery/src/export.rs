@@ -32,6 +32,8 @@ pub enum UnprovedLog {
     Storage(String),
     #[error("its counter was lost or restored, and it has not voted since")]
     LostCounter,
+    #[error("its log and its counter both lack a vote that its counter.witness has")]
+    OldCounterAndLog,
     #[error(
         "its log was wiped or restored: it certifies height {height} of epoch {epoch}, and lacks what \
          its enclave has signed up to view {counter_view} of epoch {counter_epoch}"

@@ -62,6 +62,12 @@ static int has_path_suffix(int descriptor, const char *suffix) {
     return length >= suffix_length && memcmp(path + length - suffix_length, suffix, suffix_length) == 0;
 }
 
+static int has_path_part(int descriptor, const char *part) {
+    char link[64], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, part);
+}
+
 // A write of the log blocks while the file that TEST_HUNG_LOG_FILE names exists, and one of the counter while
 // that of TEST_HUNG_COUNTER_FILE does. While that of
 // TEST_FULL_DISK_FILE exists, only short files are written, and the counter within its allocated space.
@@ -102,7 +108,9 @@ int fdatasync(int descriptor) {
         errno = EIO;
         return -1;
     }
-    while (is_fault_active("TEST_HUNG_DISK_FILE")) {
+    // It blocks for evidence alone while that of TEST_HUNG_EVIDENCE_FILE does.
+    while (is_fault_active("TEST_HUNG_DISK_FILE") ||
+           (is_fault_active("TEST_HUNG_EVIDENCE_FILE") && has_path_part(descriptor, "/data/evidence/"))) {
         usleep(10000);
     }
     return syscall(SYS_fdatasync, descriptor);

@@ -6,8 +6,10 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
+use nuvale_consensus::SpooledVote;
 use nuvale_testkit::local_cluster::ClusterSpecification;
-use nuvale_types::NodeId;
+use nuvale_types::encoding::decode;
+use nuvale_types::{NodeId, SignedStatement};
 use tokio::process::Child;
 
 use crate::support::{EXECUTABLE, Invocation, Load, Outcome, TIMEOUT, TestCluster, wait_until};
@@ -394,4 +396,98 @@ async fn a_node_that_restarts_on_a_full_disk_serves_reads() {
     fs::remove_file(fault_file).unwrap();
     cluster.kill_nodes(&[NodeId(3)]).unwrap();
     cluster.append_lines(0, "needs it again").await;
+}
+
+#[tokio::test]
+async fn a_node_whose_statement_store_hangs_is_not_ready_and_still_votes() {
+    let mut cluster = TestCluster::create(4).await;
+    let fault_file = prepare_fault(&mut cluster, "TEST_HUNG_STATEMENTS_FILE");
+    cluster.start_and_wait().await;
+    fs::write(&fault_file, "").unwrap();
+    cluster.append_lines(0, "its votes reach the stores").await;
+    for node_id in cluster.list_nodes() {
+        cluster.wait_for_cause(node_id, Some("it finds no evidence")).await;
+    }
+    cluster.append_lines(0, "during the hang").await;
+    fs::remove_file(fault_file).unwrap();
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+}
+
+/// The process outlives its peer connections for as long as the write hangs.
+#[tokio::test]
+async fn a_node_that_stops_during_a_hung_write_is_not_ready_and_reports_no_outage() {
+    let (mut cluster, node_id) = (TestCluster::create(4).await, NodeId(0));
+    let fault_file = prepare_fault(&mut cluster, "TEST_HUNG_LOG_FILE");
+    cluster.start_node(node_id).unwrap();
+    cluster.node_variables.clear();
+    cluster.start_and_wait().await;
+    fs::write(&fault_file, "").unwrap();
+    let append = cluster.invoke_as_member(0, "append --node 0 --timeout 60s --lines -");
+    append.with_input("in the hung write").read_json().await;
+    let pid = rustix::process::Pid::from_raw(cluster.get_pid(node_id).unwrap()).unwrap();
+    rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
+    let is_stopping = async || {
+        let response = cluster.request_monitor(node_id, "/readyz").await;
+        response.contains(" 503 ") && response.ends_with("the node is stopping or restarting\n")
+    };
+    wait_until("node 0 reports its stop", is_stopping).await;
+    // Ten samples of its health.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(is_stopping().await);
+    fs::remove_file(fault_file).unwrap();
+}
+
+/// No statement store can write, and all nodes crash, so only the spools have the votes.
+#[tokio::test]
+async fn received_votes_reach_the_statement_store_after_a_crash() {
+    let mut cluster = TestCluster::create(4).await;
+    let fault_file = prepare_fault(&mut cluster, "TEST_HUNG_STATEMENTS_FILE");
+    cluster.start_and_wait().await;
+    fs::write(&fault_file, "").unwrap();
+    cluster.append_lines(0, "entry").await;
+    let directory = cluster.resolve_path("nodes/0/data");
+    let read_votes = || {
+        let records = nuvale_storage::Spool::read_files(&directory, Duration::ZERO).1;
+        let decode = |record: Vec<u8>| decode::<Vec<SpooledVote>>(&record).unwrap();
+        Vec::from_iter(records.into_iter().flat_map(decode).map(|(_, signed)| signed))
+    };
+    wait_until("node 0 has spooled a vote", async || !read_votes().is_empty()).await;
+    cluster.kill_all_nodes();
+    let get_order = |it: &SignedStatement| it.statement.find_block().map(|it| (it.view, it.height));
+    let votes = read_votes();
+    let highest = votes.iter().filter(|it| it.node_id != NodeId(0)).max_by_key(|it| get_order(it));
+    let signature = highest.unwrap().signature.0;
+    fs::remove_file(fault_file).unwrap();
+    cluster.start_node(NodeId(0)).unwrap();
+    wait_until("the store has the vote", async || {
+        let journal = fs::read(directory.join("statements.journal")).unwrap();
+        memchr::memmem::find(&journal, &signature).is_some()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_whose_evidence_cannot_be_written_keeps_committing() {
+    let (mut cluster, node_id) = (TestCluster::create(4).await, NodeId(0));
+    let fault_file = prepare_fault(&mut cluster, "TEST_HUNG_EVIDENCE_FILE");
+    fs::write(&fault_file, "").unwrap();
+    cluster.start_node(node_id).unwrap();
+    cluster.node_variables.clear();
+    cluster.start_and_wait().await;
+    cluster.get_operator_client().set_fault(NodeId(3), "equivocate").await.unwrap();
+    wait_until("node 0 has evidence", async || {
+        cluster.append_lines(0, "entry").await;
+        let log = fs::read_to_string(cluster.get_log_file(node_id)).unwrap();
+        log.contains("found evidence of a broken enclave")
+    })
+    .await;
+    cluster.get_operator_client().set_fault(NodeId(3), "none").await.unwrap();
+    let append = cluster.invoke_as_member(0, "append --node 0 --timeout 60s --lines -");
+    append.with_input("during the hang").read_json().await;
+    let count_proofs = || {
+        nuvale_storage::read_stored_evidence(&cluster.resolve_path("nodes/0/data")).unwrap().len()
+    };
+    assert_eq!(count_proofs(), 0);
+    fs::remove_file(fault_file).unwrap();
+    wait_until("node 0 has stored the evidence", async || count_proofs() > 0).await;
 }

@@ -37,6 +37,8 @@ pub(super) enum Source {
     /// The blocks and certificates that this node has verified and logged.
     Log,
     Peer(NodeId),
+    /// The votes that the previous process has spooled.
+    Spool,
 }
 
 /// What decides whether a statement waits.

@@ -14,6 +14,7 @@ mod received;
 mod record;
 mod relay;
 mod sharing;
+mod spool;
 mod statement_store;
 #[cfg(test)]
 mod tests;
@@ -35,6 +36,8 @@ use self::record::{Extractor, StatementKind, find_certificate, get_kind};
 use self::relay::{RELAY_CURSOR, Relay};
 use self::sharing::{MAX_PAGE_WEIGHT, Progress, Sharing, is_page_urgent};
 pub use self::sharing::{ShareCursor, SharedRecord, StatementPage};
+pub use self::spool::{SPOOL_RETENTION, SpooledVote};
+use self::spool::{is_spooled, select_replayed_votes};
 pub use self::statement_store::{
     CommittedBlocks, KeyValue, MemoryStore, OrderedMap, StoreRequest, StoreResponse,
     handle_store_request, load_statement_store,
@@ -61,6 +64,7 @@ pub(crate) enum WitnessEvent {
     Send(Recipients, Message),
     StoreEvidence(VerifiedEvidence),
     StoreStatements(StoreRequest),
+    SpoolVotes(Vec<SpooledVote>),
 }
 
 #[derive(Clone, Debug)]
@@ -77,6 +81,8 @@ pub(crate) struct Witness {
     newest: NewestStatements,
     sharing: Sharing,
     relay: Relay,
+    /// Since the last call to `advance`.
+    unspooled_votes: Vec<SpooledVote>,
     /// No queue is empty. Each store request takes the first page of each.
     received_pages: BTreeMap<NodeId, VecDeque<StatementPage>>,
     is_store_busy: bool,
@@ -98,6 +104,8 @@ pub(crate) struct Witness {
     highest_logged: (Epoch, Height),
     /// Of the last call to `advance`.
     progress: Progress,
+    /// See [`Context::is_behind`].
+    is_behind: bool,
     last_commit_at: Timestamp,
     last_round_at: Timestamp,
     /// R2: the last of each kind that this node's enclave has signed since the previous request.
@@ -122,6 +130,7 @@ impl Witness {
             newest: NewestStatements::default(),
             sharing: Sharing::new(),
             relay: Relay::default(),
+            unspooled_votes: Vec::new(),
             received_pages: BTreeMap::new(),
             is_store_busy: false,
             next_search_at: None,
@@ -134,6 +143,7 @@ impl Witness {
             is_expedited: false,
             highest_logged: (Epoch(0), Height(0)),
             progress: Progress { epoch: Epoch(0), view: View(0), committed_height: Height(0) },
+            is_behind: false,
             last_commit_at: Timestamp::ZERO,
             last_round_at: Timestamp::ZERO,
             own_statements: BTreeMap::new(),
@@ -187,7 +197,8 @@ impl Witness {
                 VerifyError::check_limit("the page's weight", weight, MAX_PAGE_WEIGHT)?;
                 if page.start == RELAY_CURSOR {
                     let records = page.records.iter().map(|shared| shared.record.clone());
-                    self.queue_records(now, sender, records);
+                    self.queue_records(now, Source::Peer(sender), records);
+                    self.send_message(sender, Message::HaveStatements(RELAY_CURSOR));
                     return Ok(());
                 }
                 let page_count = self.count_queued_pages(sender) + 1;
@@ -196,7 +207,13 @@ impl Witness {
                 queue.retain(|queued| !page.supersedes_page(queued));
                 queue.push_back(page.clone());
             }
-            Message::HaveStatements(cursor) => self.sharing.handle_cursor(sender, *cursor),
+            Message::HaveStatements(cursor) => {
+                if *cursor != RELAY_CURSOR {
+                    self.sharing.handle_cursor(sender, *cursor);
+                }
+                self.relay.handle_answer(sender);
+                self.send_relayed_page(sender);
+            }
             _ => self.queue_statements(now, sender, envelope, epochs)?,
         }
         Ok(())
@@ -205,14 +222,28 @@ impl Witness {
     fn queue_records(
         &mut self,
         now: Timestamp,
-        sender: NodeId,
+        source: Source,
         records: impl IntoIterator<Item = StatementRecord>,
     ) {
-        let queue = self.inbox.get_queue(Source::Peer(sender));
+        let queue = self.inbox.get_queue(source);
         for record in records {
             let received = ReceivedStatement { record, is_committed: false, is_verified: false };
             queue.push_statement(received, now);
         }
+    }
+
+    /// Queues the votes of the spool, and spools them again, because the store may not have them yet.
+    pub fn replay_votes(&mut self, now: Timestamp, votes: Vec<SpooledVote>, epochs: &EpochChain) {
+        let votes = select_replayed_votes(votes, self.get_log_end(epochs));
+        let build_record =
+            |&(epoch, signed): &SpooledVote| StatementRecord { epoch, signed, headers: Vec::new() };
+        self.queue_records(now, Source::Spool, votes.iter().map(build_record));
+        self.unspooled_votes.extend(votes);
+    }
+
+    fn get_log_end(&self, epochs: &EpochChain) -> (Epoch, Height) {
+        let committed = (self.progress.epoch, self.progress.committed_height);
+        self.highest_logged.max(committed).max((epochs.current().epoch(), Height(0)))
     }
 
     fn queue_statements(
@@ -225,12 +256,17 @@ impl Witness {
         let is_current = *epoch == epochs.current().epoch();
         let max_height = Height(self.get_logged_height().0 + MAX_PIPELINE_LEAD);
         let max_reached = (self.progress.view.next(), max_height);
+        let log_end = self.get_log_end(epochs);
         let queue = self.inbox.get_queue(Source::Peer(sender));
         let proof = self.proofs.get(&(*epoch, sender, EvidenceKind::ConflictingVotes));
         let is_proven = proof.is_some_and(|proof| !proof.has_omitted_headers());
         let checked_count = self.checked_vote_counts.entry(sender).or_default();
         let (mut conflict, mut has_unchecked_vote) = (None, false);
         let accept_record = |record: StatementRecord| {
+            let vote = (*epoch, record.signed);
+            if !self.is_behind && is_spooled(&vote, log_end) {
+                self.unspooled_votes.push(vote);
+            }
             if is_current && record.signed.node_id == sender {
                 let (signed, committee) = (record.signed, epochs.current());
                 let others = self.newest.list_other_votes(*epoch, &signed);
@@ -263,7 +299,7 @@ impl Witness {
         {
             extractor.extract_from_certificate(certificate);
         }
-        // This evidence is durable before the message has any other effect.
+        // This evidence is sent to the peers before the message has any other effect.
         conflict.into_iter().for_each(|evidence| self.keep_evidence(evidence));
         if !has_unchecked_vote {
             return Ok(());
@@ -362,9 +398,9 @@ impl Witness {
     }
 
     pub fn handle_connection(&mut self, peer: NodeId, is_connected: bool) {
+        self.relay.handle_connection(peer, is_connected);
         if is_connected {
             self.sharing.add_peer(peer);
-            self.relay.record_new_peer();
             self.send_all_evidence(peer);
         } else {
             self.sharing.remove_peer(peer);
@@ -375,7 +411,7 @@ impl Witness {
         (self.is_store_busy, self.next_step_at) = (false, now + STORE_INTERVAL);
         self.stored_until = self.requested_until;
         self.sharing.end = response.shared_end;
-        self.relay = Relay::default();
+        self.relay.finish_request();
         self.next_search_at = response.search_delay.map(|delay| now + delay);
         if response.is_store_reset {
             // A connected peer sends no page while its cursor for this node is at its list's end.
@@ -422,6 +458,10 @@ impl Witness {
     ) {
         let progress = Progress { epoch: epochs.current().epoch(), view, committed_height };
         self.progress = progress;
+        if !self.unspooled_votes.is_empty() {
+            let votes = std::mem::take(&mut self.unspooled_votes);
+            self.events.push_back(WitnessEvent::SpoolVotes(votes));
+        }
         let is_shutting_down = self.is_shutting_down;
         if now < self.next_step_at
             && (self.is_store_busy || !is_shutting_down && !self.is_expedited)
@@ -430,11 +470,7 @@ impl Witness {
         }
         if self.is_store_busy {
             self.next_step_at = now + COMPACTION_INTERVAL;
-            let received_pages = self.received_pages.values().flatten();
-            for page in self.relay.build_pages(&self.inbox, received_pages, epochs, progress) {
-                let message = Message::Statements(page);
-                self.events.push_back(WitnessEvent::Send(Recipients::All, message));
-            }
+            self.relay_statements(epochs);
             return self.inbox.compact_queues(epochs);
         }
         (self.next_step_at, self.is_expedited) = (now + STORE_INTERVAL, false);
@@ -442,6 +478,7 @@ impl Witness {
         let reached_height = self.newest.get_reached_height(epochs.current());
         let logged_height = self.get_logged_height();
         let is_behind = reached_height.0 > logged_height.0 + MAX_PIPELINE_LEAD / 2;
+        self.is_behind = is_behind;
         let context = Context { now, progress, logged_height, is_behind, is_shutting_down };
         let ready_peers = self.sharing.list_ready_peers(now, own_id);
         let iter_cursors = || ready_peers.iter().map(|(_, cursor)| *cursor);
@@ -471,6 +508,18 @@ impl Witness {
             if !self.is_store_busy {
                 self.stored_until = now;
             }
+        }
+    }
+
+    /// Sends the peers the valid statements that are only in memory.
+    pub fn relay_statements(&mut self, epochs: &EpochChain) {
+        self.relay.collect_records(&self.inbox, self.received_pages.values().flatten(), epochs);
+        self.relay.list_peers().into_iter().for_each(|peer| self.send_relayed_page(peer));
+    }
+
+    fn send_relayed_page(&mut self, peer: NodeId) {
+        if let Some(page) = self.relay.take_page(peer, self.progress) {
+            self.send_message(peer, Message::Statements(page));
         }
     }
 
@@ -506,7 +555,7 @@ impl Witness {
             }
         }
         let statements = Arc::new(statements);
-        self.relay = Relay::new(statements.clone(), pages.clone());
+        self.relay.start_request(statements.clone(), pages.clone());
         self.events.push_back(WitnessEvent::StoreStatements(StoreRequest {
             epochs: epochs.clone(),
             progress: context.progress,
@@ -539,7 +588,7 @@ impl Witness {
                 let build_record = |signed| StatementRecord { epoch, signed, headers: Vec::new() };
                 self.queue_records(
                     now,
-                    sender,
+                    Source::Peer(sender),
                     [evidence.second, evidence.first].map(build_record),
                 );
             }
@@ -577,7 +626,6 @@ impl Witness {
             return;
         }
         tracing::warn!(node_id = %evidence.node_id, kind = ?evidence.kind, "found evidence of a broken enclave");
-        // The write blocks the driver while the disk is full or hung, so the peers come first.
         self.events.push_back(WitnessEvent::Send(Recipients::All, build_message(&evidence)));
         self.events.push_back(WitnessEvent::StoreEvidence(evidence.clone()));
         self.proofs.insert(get_proof_key(&evidence), evidence);

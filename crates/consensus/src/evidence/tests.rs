@@ -173,6 +173,7 @@ impl Node {
                     self.sent.push(message);
                 }
                 WitnessEvent::StoreEvidence(evidence) => self.evidence.push(evidence),
+                WitnessEvent::SpoolVotes(_) => {}
                 WitnessEvent::StoreStatements(request) => {
                     let response = handle_store_request(&mut self.store, &self.ledger, request);
                     self.witness.handle_store_response(self.now, response);
@@ -183,7 +184,7 @@ impl Node {
         has_requested
     }
 
-    /// Whether the next events send evidence and then write it, which blocks while the disk is full.
+    /// Whether the next events send evidence and then write it.
     fn has_immediate_evidence(&mut self) -> bool {
         matches!(
             [self.witness.poll_event(), self.witness.poll_event()],

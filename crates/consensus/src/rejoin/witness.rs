@@ -5,6 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_enclave::{Counter, Request, Response};
+use nuvale_execution::Recovered;
 use nuvale_types::encoding::encode;
 use nuvale_types::{BlockId, Epoch, Height, PublicKey, Statement, View};
 
@@ -103,6 +104,21 @@ impl CounterWitness {
             };
             self.pending_vote.as_ref().filter(is_missing).cloned()
         }
+    }
+
+    /// C6: whether the node has entered an epoch or asked for a vote that both `counter` and the log lack.
+    pub fn exceeds_counter_and_log(&self, counter: &Counter, recovered: &Recovered) -> bool {
+        let (epoch, log_end) =
+            (self.bound.epoch_and_view.0, recovered.state.get_epoch_and_height());
+        let requested = self.pending_vote.as_ref().and_then(find_requested_vote);
+        let last_vote = self.bound.last_vote.max(requested.map(|(_, vote)| vote));
+        let counted_vote = CounterBound::from_counter(counter).last_vote;
+        let is_unlogged = |vote: (View, Height)| {
+            (epoch, vote.1) > log_end
+                && recovered.uncommitted_blocks.iter().all(|block| get_vote_order(block.id) != vote)
+        };
+        (epoch, last_vote) > (counter.epoch, counted_vote)
+            && (epoch > log_end.0 || last_vote.is_some_and(is_unlogged))
     }
 
     /// `counter` follows [`CounterWitness::find_start_request`]. The host must store `self` before any statement.

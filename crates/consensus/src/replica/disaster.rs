@@ -48,6 +48,9 @@ impl Replica {
             self.config.committee.check_epoch(proof.certificate.header.epoch)?;
             epochs.extend(proof.clone())?;
             tracing::warn!(%epoch, "the operators have ended this epoch");
+            // P5: the write blocks the driver for as long as the disk is full or hung.
+            self.witness.relay_statements(&epochs);
+            self.apply_witness_events();
             self.environment.outbox.push(Output::StoreEpochs(Box::new(epochs)));
             self.recovery_plans.proofs.insert(epoch, proof);
         }

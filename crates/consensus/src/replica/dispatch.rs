@@ -49,6 +49,9 @@ impl Replica {
             }
             Input::EnclaveRestarted(counter) => self.handle_enclave_restart(*counter),
             Input::StatementsStored(response) => self.witness.handle_store_response(now, response),
+            Input::SpooledVotes(votes) => {
+                self.witness.replay_votes(now, votes, self.core.chain().state().epochs())
+            }
             Input::Evidence(evidence) => self.witness.keep_evidence(evidence),
             Input::BlockRepaired(block) => {
                 self.core.restore_committed_block(block);

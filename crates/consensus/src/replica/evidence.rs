@@ -66,6 +66,7 @@ impl Replica {
                 WitnessEvent::StoreStatements(request) => {
                     outbox.push(Output::StoreStatements(request))
                 }
+                WitnessEvent::SpoolVotes(votes) => outbox.push(Output::SpoolVotes(votes)),
                 WitnessEvent::StoreEvidence(evidence) => {
                     outbox.push(Output::StoreEvidence(evidence));
                     self.update_excluded_leaders();

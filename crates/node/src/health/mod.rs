@@ -4,6 +4,6 @@ mod probe;
 mod sampler;
 mod shared;
 
-pub use self::probe::{DiskCheck, DiskSpace, Probe};
+pub use self::probe::{CallTimer, DiskCheck, DiskSpace, Probe};
 pub use self::sampler::{HealthSources, run_sampler};
 pub use self::shared::{SharedHealth, StartStep};

@@ -28,17 +28,38 @@ impl ProbeTrigger {
     }
 }
 
+/// Shows other threads for how long one thread has been in a call that may block forever.
+#[derive(Clone, Default)]
+pub struct CallTimer(Arc<Mutex<Option<Instant>>>);
+
+impl CallTimer {
+    pub fn run_call<T>(&self, call: impl FnOnce() -> T) -> T {
+        *self.0.lock() = Some(Instant::now());
+        let result = call();
+        *self.0.lock() = None;
+        result
+    }
+
+    /// Within a call: stops the timer during `body`, and restarts it from zero.
+    pub fn run_untimed<T>(&self, body: impl FnOnce() -> T) -> T {
+        *self.0.lock() = None;
+        let result = body();
+        *self.0.lock() = Some(Instant::now());
+        result
+    }
+
+    /// Zero between calls.
+    pub fn get_call_age(&self) -> Duration {
+        self.0.lock().map_or(Duration::ZERO, |time| time.elapsed())
+    }
+}
+
 /// Repeats a call that may block forever, on a thread of its own.
 #[derive(Clone)]
 pub struct Probe<T> {
-    state: Arc<Mutex<ProbeState<T>>>,
+    last_result: Arc<Mutex<T>>,
+    call_timer: CallTimer,
     pub trigger: ProbeTrigger,
-}
-
-#[derive(Default)]
-struct ProbeState<T> {
-    called_at: Option<Instant>,
-    last_result: T,
 }
 
 impl<T: Clone + Default + Send + 'static> Probe<T> {
@@ -47,19 +68,17 @@ impl<T: Clone + Default + Send + 'static> Probe<T> {
         name: &str,
         mut call: impl FnMut(bool) -> Option<T> + Send + 'static,
     ) -> io::Result<Self> {
-        let state = Arc::new(Mutex::new(ProbeState::default()));
-        let weak_state = Arc::downgrade(&state);
+        let (last_result, call_timer) = (Arc::<Mutex<T>>::default(), CallTimer::default());
+        let (weak_result, thread_timer) = (Arc::downgrade(&last_result), call_timer.clone());
         let (sender, triggers) =
             crossbeam_channel::bounded::<oneshot::Sender<()>>(MAX_QUEUED_TRIGGERS);
         std::thread::Builder::new().name(name.into()).spawn(move || {
             let mut first_waiter = None;
-            while let Some(state) = weak_state.upgrade() {
+            while let Some(last_result) = weak_result.upgrade() {
                 let waiters: Vec<_> = first_waiter.into_iter().chain(triggers.try_iter()).collect();
-                state.lock().called_at = Some(Instant::now());
-                let result = call(!waiters.is_empty());
+                let result = thread_timer.run_call(|| call(!waiters.is_empty()));
                 let has_succeeded = result.is_some();
-                *state.lock() =
-                    ProbeState { called_at: None, last_result: result.unwrap_or_default() };
+                *last_result.lock() = result.unwrap_or_default();
                 waiters
                     .into_iter()
                     .filter(|_| has_succeeded)
@@ -67,16 +86,16 @@ impl<T: Clone + Default + Send + 'static> Probe<T> {
                 first_waiter = triggers.recv_timeout(PROBE_INTERVAL).ok();
             }
         })?;
-        Ok(Self { state, trigger: ProbeTrigger(sender) })
+        Ok(Self { last_result, call_timer, trigger: ProbeTrigger(sender) })
     }
 
     /// Zero between calls.
     pub fn get_call_age(&self) -> Duration {
-        self.state.lock().called_at.map_or(Duration::ZERO, |time| time.elapsed())
+        self.call_timer.get_call_age()
     }
 
     pub fn get_last_result(&self) -> T {
-        self.state.lock().last_result.clone()
+        self.last_result.lock().clone()
     }
 }
 

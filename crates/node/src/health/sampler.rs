@@ -16,7 +16,7 @@ use nuvale_types::NodeId;
 use nuvale_types::encoding::{decode, encode};
 use prometheus_client::metrics::gauge::Gauge;
 
-use super::probe::{DiskState, Probe};
+use super::probe::{CallTimer, DiskState, Probe};
 use super::shared::SharedHealth;
 use crate::clock::Clock;
 use crate::membership::Membership;
@@ -42,6 +42,7 @@ pub struct HealthSources {
     pub enclave_probe: Probe<()>,
     pub is_counter_disk_full: Arc<AtomicBool>,
     pub disk_probe: Probe<DiskState>,
+    pub statement_timer: CallTimer,
 }
 
 #[derive(Default)]
@@ -142,6 +143,7 @@ impl Sampler {
                 .then(|| view.committee.epoch()),
             step_age: get_age(activity.stepped_at),
             write_age: activity.write_age.max(sources.disk_probe.get_call_age()),
+            statement_call_age: sources.statement_timer.get_call_age(),
             is_disk_full: sources.ledger.space().is_exhausted(),
             is_counter_disk_full: sources.is_counter_disk_full.load(Ordering::Relaxed),
             disk_error: sources.disk_probe.get_last_result().write_error,

@@ -28,7 +28,7 @@ pub struct SharedHealth {
     enclave_trigger: Arc<Mutex<Option<ProbeTrigger>>>,
     /// Whether a start or a join waits for disk space.
     is_waiting_for_space: Arc<AtomicBool>,
-    is_frozen: Arc<AtomicBool>,
+    is_stopping: Arc<AtomicBool>,
     pub replay_progress: Arc<ReplayProgress>,
 }
 
@@ -39,6 +39,11 @@ impl SharedHealth {
             return Arc::new(Health { cause: Some(cause), cluster: None });
         }
         let (step, health) = self.state.lock().clone();
+        // It is read second, so it covers every sample that was taken after the stop.
+        if self.is_stopping.load(Ordering::SeqCst) {
+            let cause = CauseKind::Starting.with_message("the node is stopping or restarting");
+            return Arc::new(Health { cause: Some(cause), cluster: None });
+        }
         health.unwrap_or_else(|| {
             let message = format!("the node is starting: {}", self.describe_step(step));
             Arc::new(Health {
@@ -87,14 +92,14 @@ impl SharedHealth {
         self.state.lock().0 = step;
     }
 
-    /// Keeps the last sample, while the node stops or installs a snapshot.
+    /// From now on the node is not ready and reports nothing about the cluster, while it stops or installs a snapshot.
     pub fn freeze_health(&self) {
-        self.is_frozen.store(true, Ordering::SeqCst);
+        self.is_stopping.store(true, Ordering::SeqCst);
     }
 
     /// Logs each change of the cause.
     pub(super) fn publish_health(&self, health: Health) {
-        if self.is_frozen.load(Ordering::SeqCst) {
+        if self.is_stopping.load(Ordering::SeqCst) {
             return;
         }
         let get_kind = |health: &Health| health.cause.as_ref().map(|cause| cause.kind);
@@ -106,5 +111,23 @@ impl SharedHealth {
             None => tracing::info!("ready"),
         }
         self.state.lock().1 = Some(Arc::new(health));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stopping_node_is_not_ready_and_publishes_no_later_sample() {
+        let health = SharedHealth::default();
+        health.publish_health(Health { cause: None, cluster: None });
+        assert_eq!(health.get_health().cause, None);
+        health.freeze_health();
+        let get_kind = || health.get_health().cause.as_ref().map(|cause| cause.kind);
+        assert_eq!(get_kind(), Some(CauseKind::Starting));
+        let cause = Some(CauseKind::Disconnected.with_message("1 voting node is connected"));
+        health.publish_health(Health { cause, cluster: None });
+        assert_eq!(get_kind(), Some(CauseKind::Starting));
     }
 }

@@ -1,9 +1,12 @@
 //! A node's data directory.
 
+use std::collections::VecDeque;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use nuvale_consensus::{CommittedBlocks, CounterWitness, HistoryFetcher, MemoryStore};
+use nuvale_consensus::{
+    CommittedBlocks, CounterWitness, HistoryFetcher, MemoryStore, SpooledVote, Timestamp,
+};
 use nuvale_execution::{
     Commit, CommittedState, ExecutedBlock, FullBlock, JoinSnapshot, LogRecord, RECENT_BLOCK_COUNT,
     Recovered, Replay,
@@ -141,6 +144,8 @@ pub(crate) struct Disk {
     snapshots: Vec<Snapshot>,
     pub evidence: Vec<VerifiedEvidence>,
     pub store: MemoryStore,
+    /// Each group of votes with the time at which it is durable, oldest first.
+    pub spool: VecDeque<(Timestamp, Vec<SpooledVote>)>,
     /// Its writes take no time.
     pub witness: Option<CounterWitness>,
     /// For the checker: the statements that the host has had time to store.

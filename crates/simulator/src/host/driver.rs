@@ -195,6 +195,7 @@ impl Host {
         }
         match output {
             Output::StoreStatements(_)
+            | Output::SpoolVotes(_)
             | Output::Send(_, Envelope { message: Message::Evidence(_), .. })
                 if self.is_concealing => {}
             Output::Send(recipients, envelope) => {
@@ -241,6 +242,7 @@ impl Host {
                     environment,
                 )?;
             }
+            Output::SpoolVotes(votes) => self.spool_votes(votes, environment),
             Output::StoreStatements(request) => {
                 self.start_job(Job::StoreStatements(request), environment)?;
             }

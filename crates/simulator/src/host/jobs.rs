@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use nuvale_consensus::{
-    CounterWitness, EnclaveChannel, Envelope, Input, Recipients, StoreRequest, handle_store_request,
+    CounterWitness, EnclaveChannel, Envelope, Input, Recipients, SPOOL_RETENTION, SpooledVote,
+    StoreRequest, handle_store_request,
 };
 use nuvale_enclave::{Request, Response};
 use nuvale_execution::Commit;
@@ -34,6 +35,9 @@ pub(crate) enum Job {
     SetRoles(Arc<Roles>),
     ServePage(NodeId, Envelope),
 }
+
+/// The longest pause of a node's spool thread, and one write.
+const SPOOL_DELAY: std::time::Duration = std::time::Duration::from_millis(25);
 
 impl Host {
     pub(super) fn start_job(
@@ -93,6 +97,17 @@ impl Host {
             }
         }
         Ok(None)
+    }
+
+    /// Keeps `votes` for the least time that a node does. Timed runs would need gigabytes for that, and omit it.
+    pub(super) fn spool_votes(&mut self, votes: Vec<SpooledVote>, environment: &Environment) {
+        let now = environment.now;
+        if !environment.is_timed() && !self.is_hung(super::Hang::FullDisk, now) {
+            while self.disk.spool.pop_front_if(|(time, _)| *time + SPOOL_RETENTION < now).is_some()
+            {
+            }
+            self.disk.spool.push_back((now + SPOOL_DELAY, votes));
+        }
     }
 
     pub(super) fn count_write(&mut self, environment: &mut Environment) {

@@ -246,6 +246,8 @@ impl Host {
             clock,
             Input::StatementsStored(load_statement_store(&mut self.disk.store, state.epochs())),
         );
+        let spooled_votes = self.disk.spool.iter().flat_map(|(_, votes)| votes).copied().collect();
+        replica.handle_input(clock, Input::SpooledVotes(spooled_votes));
         self.process = Some(Process {
             append: AppendStage::new(self.identity.node_id(), &state, overrides),
             payload: PayloadStage::default(),
@@ -306,6 +308,7 @@ impl Host {
         let possible_counts = 0..self.disk.get_unsynced_records().len() + 1;
         self.disk.sync_records(environment.random.draw_index(possible_counts));
         self.disk.discard_unsynced();
+        self.disk.spool.retain(|(durable_at, _)| *durable_at <= environment.now);
         self.enclave.stop_process(environment.random.draw_bool(0.5));
         self.process = None;
         self.writes_until_power_loss = None;

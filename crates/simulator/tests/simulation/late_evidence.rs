@@ -337,17 +337,35 @@ fn a_vote_against_a_logged_block_is_stored_at_once_with_the_signers_other_votes(
     Ok(())
 }
 
-#[test]
-fn assumption_a_first_vote_survives_a_crash_of_its_only_recipient() -> Result<(), Violation> {
+/// Whether evidence forms although the first vote's only recipient loses power `delay_ms` after its arrival.
+fn has_evidence_after_crash(
+    build_conflict: BuildConflict,
+    delay_ms: u64,
+) -> Result<bool, Violation> {
     let mut cluster = Cluster::start(VoteRouting::All)?;
-    let block = cluster.commit_blocks(10)?;
+    let ([first, second], kind) = build_conflict(cluster.commit_blocks(10)?);
     cluster.simulation.run_for(Duration::from_secs(2))?;
-    cluster.send_statement(0, Statement::Vote(block), true);
-    cluster.simulation.run_for(Duration::from_millis(500))?;
+    cluster.send_statement(0, first, true);
+    cluster.simulation.run_for(Duration::from_millis(delay_ms))?;
     cluster.simulation.restart_host(0);
-    cluster.send_statement(1, build_invented_vote(block, 0), true);
+    cluster.send_statement(1, second, true);
     cluster.simulation.run_for(Duration::from_secs(5))?;
-    expect_failure(!cluster.list_evidence(1).is_empty());
+    Ok(cluster.list_evidence(1) == [(SIGNER_ID, kind)])
+}
+
+#[test]
+fn a_first_vote_survives_a_crash_of_its_only_recipient() -> Result<(), Violation> {
+    for (index, build_conflict) in CONFLICTS.into_iter().take(4).enumerate() {
+        for delay_ms in [30, 500] {
+            assert!(has_evidence_after_crash(build_conflict, delay_ms)?, "{index}, {delay_ms}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn assumption_a_first_vote_survives_a_crash_that_precedes_its_write() -> Result<(), Violation> {
+    expect_failure(has_evidence_after_crash(CONFLICTS[0], 1)?);
     Ok(())
 }
 

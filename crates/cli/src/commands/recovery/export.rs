@@ -9,7 +9,9 @@ use anyhow::Context;
 use nuvale_api::epoch_file::{extend_from_file, get_epoch_file, read_epochs};
 use nuvale_api::files::{create_file, read_cluster_file, read_key_file, read_toml_file};
 use nuvale_execution::{CommittedState, FullBlock, HistoryReport, RECENT_BLOCK_COUNT};
-use nuvale_node::{NodeSettings, SignedLosses, get_received_epoch_file, get_restore_marker_file};
+use nuvale_node::{
+    NodeSettings, SignedLosses, StoredWitness, get_received_epoch_file, get_restore_marker_file,
+};
 use nuvale_recovery::{Survivor, UnprovedLog, build_report, format_ranges};
 use nuvale_storage::{
     DeferrableParts, HistoryScan, Holding, Ledger, LogReader, Storage, StorageOptions,
@@ -74,7 +76,14 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
     let Storage { recovered, ledger, .. } = storage;
     let (counter, attachments) =
         load_counter(location, enclave_socket.as_deref(), recovered.state.epochs())?;
+    let witness = StoredWitness::read_file(&data_directory).witness;
     let counter = unconfirmed_cause.or(find_lost_writes(location)?).map_or(counter, Err);
+    let counter = counter.and_then(|counter| {
+        match witness.is_some_and(|it| it.exceeds_counter_and_log(&counter, &recovered)) {
+            true => Err(UnprovedLog::OldCounterAndLog),
+            false => Ok(counter),
+        }
+    });
     let later_proofs = read_later_proofs(location, recovered.state.epochs())
         .context("cannot use the node's saved epochs; replace the file with another party's copy")
         .or_usage_error()?;

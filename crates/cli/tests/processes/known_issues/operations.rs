@@ -1,7 +1,6 @@
 //! Known issues of disaster recovery and of restores.
 
 use std::fs;
-use std::time::Duration;
 
 use nuvale_test_support::expect_failure;
 use nuvale_testkit::local_cluster::{StatePart, copy_directory};
@@ -11,8 +10,7 @@ use crate::reconfiguration::equivocation::{create_forked_cluster, prepare_plan};
 use crate::reconfiguration::lost_history::{
     LOST_ENTRY_COUNT, recover_with_lost_history, wait_for_complete_copies,
 };
-use crate::support::{TIMEOUT, TestCluster};
-use crate::system_faults::prepare_fault;
+use crate::support::TestCluster;
 
 /// Neither block has committed, because neither survivor has voted. No member has a receipt of them.
 #[tokio::test]
@@ -64,23 +62,6 @@ async fn a_node_writes_nothing_into_a_backup_that_is_restored_while_it_runs() {
         .unwrap();
     assert!(matches!(diff.status.code(), Some(0 | 1)), "{diff:?}");
     expect_failure(diff.status.success());
-}
-
-#[tokio::test]
-async fn a_node_whose_statement_store_hangs_is_not_ready() {
-    let mut cluster = TestCluster::create(4).await;
-    let fault_file = prepare_fault(&mut cluster, "TEST_HUNG_STATEMENTS_FILE");
-    cluster.start_and_wait().await;
-    fs::write(fault_file, "").unwrap();
-    let journal_file = cluster.resolve_path("nodes/0/data/statements.journal");
-    let mut journals = Vec::new();
-    for _ in 0..4 {
-        cluster.append_lines(0, "entry").await;
-        tokio::time::sleep(Duration::from_secs(5)).await;
-        journals.push(fs::read(&journal_file).unwrap());
-    }
-    assert!(journals[2] == journals[3], "the statement store has not hung");
-    expect_failure(cluster.wait_until_ready(TIMEOUT).await.is_err());
 }
 
 /// The file then equals the result of a torn write, which must leave the previous counter.

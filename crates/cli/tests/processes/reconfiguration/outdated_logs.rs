@@ -141,3 +141,21 @@ async fn a_wiped_log_is_unproved_if_its_counter_has_a_later_epoch_but_no_vote() 
     cluster.kill_all_nodes();
     check_export(invoke_export(&cluster, node_id, ""), Some("its log was wiped or restored")).await;
 }
+
+/// The other survivor was down, so no certificate shows the vote.
+#[tokio::test]
+async fn a_log_without_its_last_writes_does_not_count_with_a_counter_that_lacks_them_too() {
+    let mut cluster = TestCluster::start(4).await;
+    let witness_file = cluster.get_state_path(NodeId(0), StatePart::Data).join("counter.witness");
+    cluster.append_lines(0, "on both survivors").await;
+    cluster.stop_nodes(&[0, 1].map(NodeId)).await.unwrap();
+    let copy = cluster.back_up_state(NodeId(0), &[StatePart::Data, StatePart::Counter]).unwrap();
+    cluster.start_node(NodeId(0)).unwrap();
+    cluster.append_lines(0, "acknowledged with the vote of node 0").await;
+    cluster.kill_all_nodes();
+    let witness = fs::read(&witness_file).unwrap();
+    cluster.roll_back_state(&copy).unwrap();
+    fs::write(witness_file, witness).unwrap();
+    let plan = invoke_plan(&cluster, Some("lack a vote that its counter.witness has")).await;
+    plan.expect_error(1, "the logs of nodes [0] have no counter").await;
+}
