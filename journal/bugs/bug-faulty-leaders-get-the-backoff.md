@@ -25,3 +25,5 @@ Slower growth would only lengthen the stop with a [slow disk](bug-silent-voters-
 
 **Not built.** The extension could grow only in views for which a quorum has reported, if followers received the reports and started their timers then. That covers an outage in which no quorum can report,
 and none that affects only the leader's links. A follower that has lost a report would need another way to time out.
+
+**In 0.9.0** nodes that send only timeouts gain nothing, and those that also respond to probes still do: see [quorum-response-time.md](../quorum-response-time.md).

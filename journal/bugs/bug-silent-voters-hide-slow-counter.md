@@ -19,3 +19,5 @@ node that missed the previous one times out.
 
 **Tests.** `connected_nodes_that_do_not_vote_hide_no_slow_counter`, `wiped_nodes_hide_no_slow_counter` and, for the repetition,
 `false_write_delays_and_lost_timeouts_do_not_keep_a_failed_leader`.
+
+**In 0.9.0** nodes that send only timeouts gain nothing, and those that also respond to probes still do: see [quorum-response-time.md](../quorum-response-time.md).

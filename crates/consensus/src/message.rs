@@ -89,7 +89,7 @@ pub enum Message {
     OfferBatches(Vec<Digest>),
     /// V1: tells an origin that its batch has arrived.
     BatchReceived(Acknowledgement),
-    /// V1: a write to the sender's log or counter is in progress, and has lasted `delay_us`.
+    /// Release 0.8.0 announces a slow write with it. It is ignored.
     SlowWrite {
         delay_us: u32,
     },
@@ -145,7 +145,8 @@ pub enum Message {
     /// C5: answers [`Message::FetchCertificate`] for an epoch that the operators ended.
     RecoveryProof(Arc<EpochProof>),
 
-    /// Measures the round trip and the free capacity of the sender's link.
+    /// Measures the round trip and the free capacity of the sender's link or, if the highest bit of `id` is
+    /// set, the recipient's response time (V1).
     Probe {
         id: u64,
         padding_bytes: u32,

@@ -15,6 +15,8 @@ pub(crate) enum Timer {
     BatchQuery,
     /// V1: the leader has made no progress.
     View,
+    /// V1: the voters are probed again.
+    QuorumProbe,
     /// V1: the pool is searched for batches that have waited too long.
     StaleScan,
     /// V1: this node's timeout is sent again.

@@ -10,6 +10,7 @@ pub const MAX_QUEUED_COMMITS: usize = 64;
 /// More network threads cost more in wake-ups than they gain.
 pub const MAX_DEFAULT_WORKER_THREADS: usize = 4;
 
+/// For each step of a new connection: TCP, TLS, and the first frame. It thus limits the round trip to a peer.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 pub const MAX_CONCURRENT_HANDSHAKES: usize = 1024;
 pub const LISTEN_BACKLOG: u32 = 4096;
@@ -18,7 +19,6 @@ pub const LISTEN_BACKLOG: u32 = 4096;
 /// one only after a second, which would prolong a partition by that much.
 pub const MAX_DIAL_INTERVAL: Duration = Duration::from_millis(250);
 pub const DIAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), MAX_DIAL_INTERVAL);
-pub const PEER_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 pub const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// A peer connection that delivers nothing for this many ping intervals is replaced.
 pub const MAX_IDLE_INTERVALS: u32 = 5;

@@ -71,9 +71,8 @@ pub(crate) struct Availability {
     sampler: BatchSampler,
     measurement_budget: MeasurementBudget,
     scanned_at: Timestamp,
-    /// V1: a node that is behind cannot tell what is uncommitted, so the timers of its offers pause.
-    /// If they restarted, a leader could keep them from expiring by withholding blocks.
-    behind_since: Option<Timestamp>,
+    /// V1: a node that is behind cannot tell what is uncommitted, so its offers do not count.
+    is_behind: bool,
     /// When the oldest useful batch with entries arrived, as of the last scan.
     pub oldest_batch_at: Option<Timestamp>,
 }
@@ -89,7 +88,7 @@ impl Availability {
             sampler: BatchSampler::default(),
             measurement_budget: MeasurementBudget::default(),
             scanned_at: now,
-            behind_since: None,
+            is_behind: false,
             oldest_batch_at: None,
             config,
         }
@@ -304,9 +303,7 @@ impl Availability {
         environment: &mut Environment,
     ) {
         let (now, interval) = (environment.now(), self.config.settings.heartbeat_interval);
-        if let Some(since) = std::mem::replace(&mut self.behind_since, is_behind.then_some(now)) {
-            self.stale_batches.postpone_offers(now - since);
-        }
+        self.is_behind = is_behind;
         if !environment.timers.is_due(Timer::StaleScan, self.scanned_at + interval) {
             return;
         }
@@ -340,12 +337,12 @@ impl Availability {
 
     /// V1: when this node first offered the batch that has waited longest.
     pub fn find_oldest_offer_time(&self) -> Option<Timestamp> {
-        self.stale_batches.find_oldest_offer_time().filter(|_| self.behind_since.is_none())
+        self.stale_batches.find_oldest_offer_time().filter(|_| !self.is_behind)
     }
 
     /// V1: since when the leader has owed the commit of an offered batch, which a quorum holds.
     pub fn find_oldest_confirmed_time(&self) -> Option<Timestamp> {
-        self.stale_batches.find_oldest_confirmed_time().filter(|_| self.behind_since.is_none())
+        self.stale_batches.find_oldest_confirmed_time().filter(|_| !self.is_behind)
     }
 
     /// V1: tells `peer` that this node holds the last batch of its offer. While its link is saturated, it

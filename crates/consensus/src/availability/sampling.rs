@@ -16,7 +16,7 @@ use crate::{Message, Timestamp};
 
 /// From the offer, an honest leader may need this many round trips to fetch the batch, to ask who holds
 /// it, and to propose it.
-pub(super) const ROUND_TRIP_COUNT: u32 = 3;
+const ROUND_TRIP_COUNT: u32 = 3;
 
 #[derive(Clone, Debug)]
 struct Sample {

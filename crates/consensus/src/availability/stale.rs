@@ -10,7 +10,6 @@ use nuvale_execution::BatchEffect;
 use nuvale_types::{Digest, NodeId, View};
 
 use super::confirmation::Confirmations;
-use super::sampling::ROUND_TRIP_COUNT;
 use super::{Pool, PooledBatch, Source};
 use crate::core::Chain;
 use crate::environment::Environment;
@@ -18,22 +17,14 @@ use crate::epoch_config::EpochConfig;
 use crate::message::MAX_LISTED_DIGESTS;
 use crate::{Message, Timestamp, VoteRouting};
 
-/// From an offer to its commit under an honest leader: those until the proposal, and one for echoes and votes.
-const COMMIT_ROUND_TRIP_COUNT: u32 = ROUND_TRIP_COUNT + 1;
-/// Limits what a slow confirmation adds to the leader's time.
-const MAX_ROUND_TRIP: Duration = Duration::from_millis(100);
-
 #[derive(Clone, Debug)]
 struct Offer {
     digest: Digest,
     effect: BatchEffect,
-    first_sent_at: Timestamp,
     /// The first offer, or the end of the time for which the leader may pace the batch.
     due_at: Timestamp,
     confirmations: Confirmations,
     sent_at: Timestamp,
-    /// For how long this node has been behind since the first offer.
-    lag_duration: Duration,
 }
 
 /// The offers of one view.
@@ -66,27 +57,17 @@ impl StaleBatches {
 
     /// Since when this node has awaited the commit of the batch that it offered first.
     pub fn find_oldest_offer_time(&self) -> Option<Timestamp> {
-        self.offers.values().map(|offer| offer.due_at + offer.lag_duration).min()
+        self.offers.values().map(|offer| offer.due_at).min()
     }
 
-    /// Since when the leader has owed the commit of an offered batch, which a quorum holds. A node without
-    /// writers has no round trip in its view timeout, so the confirmation's own round trip is allowed for.
+    /// Since when the leader has owed the commit of an offered batch, which a quorum holds.
     pub fn find_oldest_confirmed_time(&self) -> Option<Timestamp> {
-        let find_time = |offer: &Offer| {
-            let confirmed_at = offer.confirmations.confirmed_at?;
-            let round_trip = (confirmed_at - offer.first_sent_at).min(MAX_ROUND_TRIP);
-            let due_at = offer.first_sent_at + COMMIT_ROUND_TRIP_COUNT * round_trip;
-            Some(due_at.max(confirmed_at).max(offer.due_at) + offer.lag_duration)
-        };
+        let find_time = |offer: &Offer| Some(offer.confirmations.confirmed_at?.max(offer.due_at));
         self.offers.values().filter_map(find_time).min()
     }
 
     pub fn iter_offered_digests(&self) -> impl Iterator<Item = &Digest> {
         self.offers.values().map(|offer| &offer.digest)
-    }
-
-    pub fn postpone_offers(&mut self, lag_duration: Duration) {
-        self.offers.values_mut().for_each(|offer| offer.lag_duration += lag_duration);
     }
 
     pub fn record_holder(
@@ -126,19 +107,22 @@ impl StaleBatches {
             self.offers.extend(offer.map(|offer| (pooled.source, offer.clone())));
             let since =
                 offer.map_or(pooled.arrived_at.max(self.view_entered_at), |offer| offer.sent_at);
-            due.extend((now >= since + timeout).then_some((item, offer.is_some())));
+            due.extend((now >= since + timeout).then_some(item));
         }
         // Every node lists the same batches while commits are slow, and each offer costs two messages per
-        // node. In a large cluster one offer suffices to time a leader that has proposed them, and none is needed once this
-        // node only lags behind the certificate.
-        let is_needed = |((pooled, _), is_repeated): &(&(PooledBatch, _), bool)| {
+        // node. In a large cluster the oldest of the proposed ones suffices to time the leader, and none is
+        // needed once this node only lags behind the certificate.
+        let find_height = |pooled: &PooledBatch| {
             let is_large = config.settings.vote_routing != VoteRouting::All;
-            let height = is_large.then(|| chain.find_proposal_height(&pooled.batch.digest()));
-            height.flatten().is_none_or(|height| {
-                height > chain.get_certified_height() && (*is_repeated || self.offers.is_empty())
-            })
+            is_large.then(|| chain.find_proposal_height(&pooled.batch.digest())).flatten()
         };
-        let due = due.into_iter().filter(is_needed).map(|(item, _)| item);
+        let oldest_proposed = (oldest.iter().map(|(pooled, _)| pooled))
+            .filter(|pooled| find_height(pooled) > Some(chain.get_certified_height()))
+            .min_by_key(|pooled| pooled.arrived_at);
+        let due = due.into_iter().filter(|(pooled, _)| {
+            find_height(pooled).is_none()
+                || oldest_proposed.is_some_and(|oldest| oldest.source == pooled.source)
+        });
         let (own, others): (Vec<_>, Vec<_>) =
             due.partition(|(pooled, _)| pooled.source == own_source);
         let next = others.iter().find(|(pooled, _)| Some(pooled.source) > self.last_offered_source);
@@ -153,11 +137,9 @@ impl StaleBatches {
             let offer = Offer {
                 digest: pooled.batch.digest(),
                 effect: *effect,
-                first_sent_at: now,
                 due_at,
                 confirmations: Confirmations::default(),
                 sent_at: now,
-                lag_duration: Duration::ZERO,
             };
             environment.outbox.broadcast(Message::OfferBatches(vec![offer.digest]));
             self.offers.entry(pooled.source).or_insert(offer).sent_at = now;

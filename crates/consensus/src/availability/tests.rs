@@ -93,22 +93,6 @@ fn the_leader_owes_an_offered_batch_only_once_a_quorum_holds_it() {
 }
 
 #[test]
-fn the_leader_gets_four_round_trips_of_at_most_100_ms_for_an_offered_batch() {
-    for (round_trip_ms, expected_ms) in [(1, 4), (60, 240), (200, 400), (500, 500)] {
-        let (mut availability, mut environment) = start_node();
-        let batch = build_batch(PEER, 0, &sign_stream::<1>(0, 1));
-        availability.handle_batch(PEER, &batch, &mut environment);
-        scan_after(TIMEOUT, &mut availability, &build_chain(&[]), &mut environment);
-        let expected = environment.now() + Duration::from_millis(expected_ms);
-        environment.advance_time(Duration::from_millis(round_trip_ms));
-        for voter_id in (2..6).map(NodeId) {
-            availability.record_holder(voter_id, &[batch.digest()], environment.now());
-        }
-        assert_eq!(availability.find_oldest_confirmed_time(), Some(expected));
-    }
-}
-
-#[test]
 fn a_sample_is_offered_with_its_predecessors_and_follows_no_gap() {
     let (mut availability, mut environment) = start_node();
     let (chain, [first, second, _withheld, fourth]) = (build_chain(&[]), sign_stream(0, 1));
@@ -254,6 +238,30 @@ fn one_proposed_batch_is_offered_at_a_time_and_no_certified_one() {
     }
 }
 
+/// The leader keeps an offer of another batch open, and names the victim's in a block that does not commit.
+#[test]
+fn another_offer_does_not_suppress_that_of_a_proposed_batch() {
+    let ((mut availability, mut environment), mut chain) = (start_node(), build_chain(&[]));
+    let mut builder = ChainBuilder::new((**chain.state().committee()).clone());
+    builder.state = chain.state().clone();
+    availability.config.settings.vote_routing = crate::VoteRouting::Leader;
+    let [other, victim] = [2, 3].map(|id| build_batch(NodeId(id), 0, &sign_stream::<1>(id.into(), 1)));
+    let full_block = builder.commit_batches(vec![victim.clone()]).blocks[0].full_block.clone();
+    chain.insert_pending(PendingBlock {
+        id: full_block.id,
+        block: full_block.block.clone(),
+        source: PEER,
+        received_at: START_TIME,
+        logged: None,
+        origins: Vec::new(),
+    });
+    for batch in [other, victim] {
+        availability.handle_batch(batch.header().origin, &batch, &mut environment);
+        scan_after(TIMEOUT, &mut availability, &chain, &mut environment);
+        assert_eq!(environment.take_messages(), [Message::OfferBatches(vec![batch.digest()])]);
+    }
+}
+
 #[test]
 fn a_block_beyond_the_pipeline_or_of_a_later_view_suppresses_no_offer() {
     for (view, lead, is_expected) in [(1, 0, true), (1, 1, false), (2, 0, false)] {
@@ -387,7 +395,7 @@ fn the_next_blocks_and_the_newest_outlast_a_flood_of_pending_blocks() {
 #[test]
 fn an_offer_outlasts_a_lag_unless_its_batch_has_committed() {
     let submissions = sign_stream::<1>(0, 1);
-    for (committed, expected) in [(&[][..], Some(START_TIME + 4 * TIMEOUT)), (&submissions, None)] {
+    for (committed, expected) in [(&[][..], Some(START_TIME + TIMEOUT)), (&submissions, None)] {
         let ((mut availability, mut environment), chain) = (start_node(), build_chain(&[]));
         availability.handle_batch(PEER, &build_batch(PEER, 0, &submissions), &mut environment);
         scan_after(TIMEOUT, &mut availability, &chain, &mut environment);

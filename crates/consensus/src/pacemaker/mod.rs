@@ -1,18 +1,19 @@
 //! Decides when this node leaves a view (V1).
 //!
-//! The limits on the leader derive from the baseline, which the leader does not control, and from
-//! one backoff level, which covers what the baseline misses.
+//! The watchdog finds a delay that exceeds its limit. That is the leader's fault only if a quorum responds
+//! much faster at the same time. The backoff covers what both miss.
 
+mod backoff;
 mod baseline;
 mod placement;
-mod suspensions;
+mod responses;
 #[cfg(test)]
 mod tests;
 mod timeouts;
 mod watchdog;
-mod write_delay;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
+use std::fmt::Arguments;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -21,11 +22,12 @@ use nuvale_execution::FullBlock;
 use nuvale_flow::{Backoff, MovingAverage};
 use nuvale_types::{Batch, NodeId, SigningKey, Timeout, VerifyError, View};
 
+use self::backoff::ViewBackoff;
 use self::baseline::Baseline;
-use self::suspensions::Suspensions;
+pub(crate) use self::responses::is_quorum_probe;
+use self::responses::{ResponseTimes, send_first_probe};
 use self::timeouts::Timeouts;
-use self::watchdog::{LeaderFault, Watchdog};
-use self::write_delay::WriteDelays;
+use self::watchdog::{LeaderFault, Wait, Watchdog};
 use crate::core::{Chain, WriteCounts};
 use crate::environment::{ConnectedPeers, Environment};
 use crate::epoch_config::EpochConfig;
@@ -34,22 +36,6 @@ use crate::{Acknowledgement, Timestamp};
 
 /// A commit takes up to three rounds: the batch, and two of votes. The limit allows one more.
 const ROUNDS_PER_COMMIT: u32 = 4;
-/// From the first timeout to the first commit of the next view, with one to spare.
-const ROUND_TRIPS_PER_LEADER_CHANGE: u32 = 6;
-/// An honest leader joins the timeouts that have ended the previous view, so its own follows within one round trip.
-/// It then gets the time of a whole leader change.
-const ROUND_TRIPS_PER_SILENT_LEADER: u32 = 3;
-/// A node's sequential writes up to a view's first commit: one in progress, the report, the base, the
-/// view start, and the log and the counter in each of two rounds.
-const WRITES_PER_VIEW: u32 = 8;
-/// The log and the counter.
-const WRITES_PER_VOTE: u32 = 2;
-/// This many failed views raise no limit, because two faulty leaders in a row explain them.
-const TOLERATED_VIEW_COUNT: u32 = 2;
-/// Enough doublings to reach `max_view_timeout`.
-const MAX_BACKOFF_LEVEL: u32 = 8;
-/// While views commit, one failed view is forgotten per this interval.
-const BACKOFF_DECAY_INTERVAL: Duration = Duration::from_secs(2);
 /// The time between a node's handovers because it is remote. It grows, so that peers which delay their
 /// acknowledgements cannot keep the leadership moving.
 const REMOTE_HANDOVER_BACKOFF: Backoff =
@@ -68,6 +54,12 @@ pub(crate) struct Participation {
     pub must_hand_over: bool,
     /// R3.
     pub may_report: bool,
+    /// Whether it takes part in a leader change now. If it does not, it joins no timeouts and responds to no probe.
+    pub may_join: bool,
+    /// A node that is behind cannot tell what is uncommitted.
+    pub is_behind: bool,
+    /// Of the log and of the counter.
+    pub writes: [WriteCounts; 2],
 }
 
 #[derive(Clone, Debug)]
@@ -81,7 +73,8 @@ pub(crate) struct Pacemaker {
     watchdog: Watchdog,
     /// The nodes that evidence excludes from leading.
     excluded_leaders: BTreeSet<NodeId>,
-    suspensions: Suspensions,
+    /// R3: the leaders of the last `f` failed views, newest first.
+    failed_leaders: VecDeque<NodeId>,
     view_entered_at: Timestamp,
     /// How many views have ended since one lasted for `STABLE_VIEW_DURATION`.
     recent_view_count: u32,
@@ -90,19 +83,14 @@ pub(crate) struct Pacemaker {
     handed_over_at: Timestamp,
     remote_handover_count: u32,
     next_remote_handover_at: Timestamp,
-    /// Whether the view ends for a reason that says nothing about the limits.
-    is_view_end_expected: bool,
-    failed_view_count: u32,
-    failed_view_count_changed_at: Timestamp,
-    /// How many views have failed although the view timeout was at `max_view_timeout`.
-    timeout_extension_count: u32,
+    /// Whether this node had a reason to probe at its last step, or has found the leader faulty. The view
+    /// counts as failed only then, and not after a handover or a skip.
+    is_leader_suspected: bool,
+    backoff: ViewBackoff,
     baseline: Baseline,
-    write_delays: WriteDelays,
-    /// How long the slow writes of a quorum take at present, or zero.
-    quorum_write_delay: Duration,
-    /// The same among the participants: the voters that have timed out for the previous view. It is zero
-    /// unless this node is one.
-    participant_write_delay: Duration,
+    responses: ResponseTimes,
+    /// The time of the last step, if this node was behind then.
+    behind_since: Option<Timestamp>,
     /// When this node was last not allowed to sign (R3). Its vote latency excludes that wait.
     signing_blocked_at: Timestamp,
     /// The time from a batch's arrival to its commit. No limit on the leader depends on it.
@@ -118,21 +106,18 @@ impl Pacemaker {
             requested_timeout: None,
             watchdog: Watchdog::new(&config, now),
             excluded_leaders: BTreeSet::new(),
-            suspensions: Suspensions::default(),
+            failed_leaders: VecDeque::new(),
             view_entered_at: now,
             recent_view_count: 0,
             is_shutting_down: false,
             handed_over_at: Timestamp::ZERO,
             remote_handover_count: 0,
             next_remote_handover_at: Timestamp::ZERO,
-            is_view_end_expected: false,
-            failed_view_count: 0,
-            failed_view_count_changed_at: now,
-            timeout_extension_count: 0,
+            is_leader_suspected: false,
+            backoff: ViewBackoff::new(&config),
             baseline: Baseline::default(),
-            write_delays: WriteDelays::default(),
-            quorum_write_delay: Duration::ZERO,
-            participant_write_delay: Duration::ZERO,
+            responses: ResponseTimes::default(),
+            behind_since: None,
             signing_blocked_at: Timestamp::ZERO,
             commit_latency: MovingAverage::ZERO,
             config,
@@ -145,17 +130,12 @@ impl Pacemaker {
     }
 
     pub fn enter_view(&mut self, view: View, now: Timestamp) {
-        if !std::mem::take(&mut self.is_view_end_expected) {
-            if self.get_backoff_level() > 0
-                && self.get_view_timeout(now) >= self.config.settings.max_view_timeout
-            {
-                self.timeout_extension_count += 1;
-            }
-            self.failed_view_count =
-                (self.failed_view_count + 1).min(TOLERATED_VIEW_COUNT + MAX_BACKOFF_LEVEL);
-            self.failed_view_count_changed_at = now;
+        if std::mem::take(&mut self.is_leader_suspected) {
+            self.backoff.record_failed_view(now);
             let leader_id = self.config.committee.get_leader(self.view);
-            self.suspensions.record_failure(leader_id, self.config.quorums().max_faulty, now);
+            self.failed_leaders.retain(|node_id| *node_id != leader_id);
+            self.failed_leaders.push_front(leader_id);
+            self.failed_leaders.truncate(self.config.quorums().max_faulty);
         }
         let was_stable = now >= self.view_entered_at + STABLE_VIEW_DURATION;
         self.recent_view_count =
@@ -219,7 +199,11 @@ impl Pacemaker {
     }
 
     pub fn get_min_round_trip(&self, peer: NodeId) -> Duration {
-        self.baseline.placement.get_min_round_trip(peer)
+        // A node that has started behind a saturated link has no sample of its batches.
+        Some(self.baseline.placement.get_min_round_trip(peer))
+            .filter(|round_trip| !round_trip.is_zero())
+            .or_else(|| self.responses.find_min_delay(peer, &self.config))
+            .unwrap_or_default()
     }
 
     /// V1: the time within which a batch commits under an honest leader, without the backoff.
@@ -236,36 +220,17 @@ impl Pacemaker {
         let settings = &self.config.settings;
         let round_delay = self.get_round_delay(now);
         let round_trip = round_delay - self.baseline.get_vote_latency(now);
-        let vote_delay = round_delay.max(WRITES_PER_VOTE * self.quorum_write_delay);
         let pipeline_duration =
             settings.pipeline_depth as u32 * settings.get_proposal_interval(true);
-        settings.proposal_allowance + 2 * round_trip + vote_delay.saturating_sub(pipeline_duration)
+        settings.proposal_allowance + 2 * round_trip + round_delay.saturating_sub(pipeline_duration)
     }
 
     fn get_base_view_timeout(&self, now: Timestamp) -> Duration {
         self.get_base_commit_limit(now).max(self.config.settings.min_view_timeout)
     }
 
-    fn apply_backoff(&self, limit: Duration) -> Duration {
-        Backoff::new(limit, self.config.settings.max_view_timeout)
-            .get_delay(self.get_backoff_level())
-    }
-
-    pub fn get_backoff_level(&self) -> u32 {
-        self.failed_view_count.saturating_sub(TOLERATED_VIEW_COUNT)
-    }
-
     pub fn get_view_timeout(&self, now: Timestamp) -> Duration {
-        self.apply_backoff(self.get_base_view_timeout(now))
-    }
-
-    /// V1: whether views have ended since the last commit, and the leader has sent a timeout for none.
-    fn is_leader_silent(&self, chain: &Chain) -> bool {
-        let certified_view = chain.highest_certificate().map_or(View(0), |it| it.header.view);
-        let leader_id = self.config.committee.get_leader(self.view);
-        certified_view < self.view
-            && leader_id != self.config.node_id
-            && !self.timeouts.has_timed_out(leader_id, certified_view)
+        self.backoff.scale_limit(self.get_base_view_timeout(now))
     }
 
     /// Whether this node has found the leader faulty for so long that the others are probably staying
@@ -295,32 +260,25 @@ impl Pacemaker {
         self.baseline.record_acknowledgement(peer, acknowledgement, &self.config, now);
     }
 
-    pub fn record_slow_write(&mut self, peer: NodeId, delay_us: u32, now: Timestamp) {
-        self.write_delays.record_announcement(peer, Duration::from_micros(delay_us.into()), now);
+    pub fn handle_connection(&self, peer: NodeId, environment: &mut Environment) {
+        if self.config.is_voter {
+            send_first_probe(peer, environment);
+        }
     }
 
-    /// Call it at each step, with the counts of the log and of the counter.
-    pub fn measure_writes(&mut self, counts: [WriteCounts; 2], environment: &mut Environment) {
-        let (settings, now) = (&self.config.settings, environment.now());
-        // The round delay covers a shorter write.
-        let min_delay = (self.baseline.get_vote_latency(now))
-            .min(settings.retry_interval)
-            .max(settings.commit_allowance);
-        self.write_delays.measure_writes(counts, min_delay, &self.config, environment);
-        let (delays, peers) = (&self.write_delays, &environment.peers);
-        self.quorum_write_delay = delays.get_quorum_delay(&self.config, peers, |_| true, now);
-        // Faulty participants can raise this delay only while an honest voter is no participant. That
-        // voter ignores the delay, so it times out on a failed leader and becomes one.
-        let is_participant =
-            |node_id| self.timeouts.has_timed_out(node_id, self.get_previous_view());
-        self.participant_write_delay = match is_participant(self.config.node_id) {
-            true => delays.get_quorum_delay(&self.config, peers, is_participant, now),
-            false => Duration::ZERO,
-        };
+    /// `writes` are the counts of the log and of the counter.
+    pub fn handle_probe(
+        &mut self,
+        voter_id: NodeId,
+        id: u64,
+        writes: [WriteCounts; 2],
+        now: Timestamp,
+    ) {
+        self.responses.queue_probe(voter_id, id, writes, now);
     }
 
-    fn get_previous_view(&self) -> View {
-        View(self.view.0.saturating_sub(1))
+    pub fn handle_probe_reply(&mut self, voter_id: NodeId, id: u64, now: Timestamp) {
+        self.responses.record_response(voter_id, id, now);
     }
 
     /// Takes each block of the current view that was not committed when this node validated it.
@@ -341,15 +299,14 @@ impl Pacemaker {
     /// limit can be tight on any disk. `sent_at` is when this node sent the batch to all nodes.
     pub fn record_proposal(&mut self, sent_at: Timestamp, proposed_at: Timestamp, now: Timestamp) {
         let delay = self.watchdog.get_delay(sent_at, now).saturating_sub(now - proposed_at);
-        let limit = self.apply_backoff(self.get_base_proposal_limit(now));
+        let limit = self.backoff.scale_limit(self.get_base_proposal_limit(now));
         self.watchdog.slow_proposals.record_delay(delay, limit, now);
     }
 
     /// Detects a leader that proposes on time and delays the commit. `sent_at` is when this node first
     /// sent the oldest of its submissions that were uncommitted until now.
     pub fn record_own_commit(&mut self, sent_at: Timestamp, now: Timestamp) {
-        let limit = self.apply_backoff(self.get_base_commit_limit(now));
-        let limit = limit.max(WRITES_PER_VIEW * self.quorum_write_delay);
+        let limit = self.backoff.scale_limit(self.get_base_commit_limit(now));
         let delay = self.watchdog.get_delay(sent_at, now);
         self.watchdog.slow_commits.record_delay(delay, limit, now);
     }
@@ -371,90 +328,121 @@ impl Pacemaker {
         chain: &Chain,
         environment: &mut Environment,
     ) {
-        let (view, now, is_leader) =
-            (self.view, environment.now(), self.config.is_leader_of(self.view));
-        self.lower_backoff(chain, now);
+        let (view, now) = (self.view, environment.now());
+        if chain.has_certificate_in(view) {
+            self.backoff.lower_level(now);
+        }
         if participation.must_hand_over {
             self.signing_blocked_at = now;
         }
-        if is_leader {
-            self.check_own_leadership(participation, chain, environment);
+        let behind_since = participation.is_behind.then_some(now);
+        if let Some(since) = std::mem::replace(&mut self.behind_since, behind_since) {
+            self.watchdog.record_pause(since..now);
         }
-        if !participation.may_report {
-            self.is_view_end_expected = true;
-            return self.watchdog.restart(now);
+        if self.config.is_leader_of(view) {
+            self.check_own_leadership(participation, chain, environment);
         }
         if participation.is_proposing {
             self.record_leader_message(chain, now);
         }
-        // A node that is behind cannot tell what is uncommitted.
-        if chain.is_far_behind() {
-            self.watchdog.restart_batch_delays(now);
+        if !participation.may_report {
+            self.watchdog.restart(now);
         }
-        if self.requested_timeout >= Some(view) {
+        let waits = self.list_long_waits(offered_at, chain, environment);
+        self.is_leader_suspected = !waits.is_empty() || self.watchdog.has_verdict;
+        if !waits.is_empty() {
+            self.responses.send_probes(participation.writes, &self.config, environment);
+        }
+        match participation.may_join && self.config.is_voter {
+            true => self.responses.send_responses(participation.writes, &self.config, environment),
+            false => self.responses.discard_probes(),
+        }
+        if !participation.may_report {
             return;
         }
         // A leader's own timeout hands its view over.
         if self.is_leader_unusable(view, &environment.peers)
             || self.timeouts.has_timed_out(self.config.committee.get_leader(view), view)
         {
-            return self.end_view(environment);
+            self.end_view(environment);
         }
-        let mut timeout = self.get_view_timeout(now);
-        let mut round_trip_count = ROUND_TRIPS_PER_LEADER_CHANGE;
-        if !participation.has_view_started && self.is_leader_silent(chain) {
-            timeout = self.get_base_view_timeout(now);
-            round_trip_count = ROUND_TRIPS_PER_SILENT_LEADER;
-        } else if !chain.has_certificate_in(view) {
-            // No constant bounds the time that the quorum's slowest disk or link needs for a view.
-            // A connected voter that does not vote hides a slow disk from `quorum_write_delay`.
-            timeout += self.timeout_extension_count * self.config.settings.max_view_timeout;
+        if self.watchdog.overhead.is_exceeded(now) && !self.config.is_leader_of(view) {
+            self.accuse_leader(format_args!("it has proposed too many blocks"), environment);
         }
-        // After an outage no round delay is current.
-        if !chain.has_certificate_in(view) {
-            let round_trip = self.get_quorum_round_trip();
-            let round_trip = round_trip.min(self.config.settings.min_view_timeout);
-            timeout = timeout.max(round_trip_count * round_trip);
+        waits.into_iter().for_each(|wait| self.judge_wait(wait, environment));
+    }
+
+    /// The waits that have lasted for half of the base view timeout, or have exceeded a tighter limit. The
+    /// probes start that early, so that their responses delay no timeout.
+    fn list_long_waits(
+        &self,
+        offered_at: Option<Timestamp>,
+        chain: &Chain,
+        environment: &mut Environment,
+    ) -> Vec<Wait> {
+        let (view, now) = (self.view, environment.now());
+        if !self.config.is_voter {
+            return Vec::new();
         }
-        let write_delay = self.quorum_write_delay.max(self.participant_write_delay);
-        let batch_timeout = timeout.max(WRITES_PER_VIEW * write_delay);
-        // Once the view has committed, heartbeats renew the timer, and they need no write.
-        if !chain.has_certificate_in(view) {
-            timeout = batch_timeout;
+        let (base_timeout, timeout) = (self.get_base_view_timeout(now), self.get_view_timeout(now));
+        let responded_since = now.saturating_sub(self.config.settings.max_view_timeout);
+        let leader_id = self.config.committee.get_leader(view);
+        let (fault, timeout) = if chain.has_certificate_in(view) {
+            (LeaderFault::Silence, timeout)
+        } else if self.responses.has_responded_since(leader_id, responded_since) {
+            (LeaderFault::NoCommit, timeout + self.backoff.get_extension())
+        } else {
+            (LeaderFault::Silence, base_timeout)
+        };
+        let mut waits = Vec::new();
+        let heard_at = self.watchdog.leader_heard_at;
+        if environment.timers.is_due(Timer::View, heard_at + base_timeout / 2) {
+            environment.timers.is_due(Timer::View, heard_at + timeout);
+            waits.push(Wait { fault, since: heard_at, delay: now - heard_at, limit: timeout });
         }
-        let fault =
-            match environment.timers.is_due(Timer::View, self.watchdog.leader_heard_at + timeout) {
-                true => Some(LeaderFault::NoProgress),
-                false => {
-                    self.watchdog.find_fault(offered_at, batch_timeout, now).filter(|_| !is_leader)
-                }
-            };
-        if let Some(fault) = fault {
-            tracing::info!(%view, ?fault, ?timeout, "the leader timed out");
-            self.is_view_end_expected = false;
-            self.request_timeout(view, environment);
+        if !self.config.is_leader_of(view) {
+            let offer = offered_at.map(|since| self.watchdog.build_offer_wait(since, timeout, now));
+            waits.extend(offer.filter(|wait| wait.delay >= base_timeout / 2));
+            waits.extend(self.watchdog.list_slow_waits());
+        }
+        waits
+    }
+
+    /// Requests a timeout if `wait` exceeds its limit, and the quorum's response time does not explain that.
+    fn judge_wait(&mut self, wait: Wait, environment: &mut Environment) {
+        let Wait { fault, since, delay, limit } = wait;
+        let quorum_delay = self.responses.find_quorum_delay(since, &self.config, environment.now());
+        let Some(quorum_delay) = quorum_delay.filter(|_| delay >= limit) else { return };
+        self.watchdog.reset_slow_time(fault);
+        if delay >= fault.count_allowed_responses() * quorum_delay {
+            let reason =
+                format_args!("{fault:?} for {delay:?}, and the quorum's delay is {quorum_delay:?}");
+            self.accuse_leader(reason, environment);
         }
     }
 
-    fn lower_backoff(&mut self, chain: &Chain, now: Timestamp) {
-        if chain.has_certificate_in(self.view)
-            && now >= self.failed_view_count_changed_at + BACKOFF_DECAY_INTERVAL
-        {
-            self.failed_view_count = self.failed_view_count.saturating_sub(1);
-            self.timeout_extension_count /= 2;
-            self.failed_view_count_changed_at = now;
+    fn accuse_leader(&mut self, reason: Arguments, environment: &mut Environment) {
+        (self.watchdog.has_verdict, self.is_leader_suspected) = (true, true);
+        if self.requested_timeout < Some(self.view) {
+            tracing::info!(view = %self.view, %reason, "the leader timed out");
+            self.end_view(environment);
         }
     }
 
-    /// Asks to leave the view for a reason that longer limits would not remove.
+    /// Asks to leave the view, and the following ones whose leaders are remote.
     pub fn end_view(&mut self, environment: &mut Environment) {
-        self.end_views(self.view, environment);
+        let is_skipped = |it: &Self, leader_id| it.baseline.placement.is_remote(leader_id);
+        self.request_timeout(self.view, is_skipped, environment);
     }
 
-    /// Like [`Pacemaker::end_view`], for the views up to `last_view`.
+    /// R3: a committed rejoin record ends the views up to `last_view`. It also skips the leaders that have
+    /// failed, or faulty nodes could end views until their own turn. No failed view skips those, so
+    /// nodes that disagree on them cannot keep the honest ones from leading.
     pub fn end_views(&mut self, last_view: View, environment: &mut Environment) {
-        self.is_view_end_expected = true;
-        self.request_timeout(last_view, environment);
+        let is_skipped = |it: &Self, leader_id| {
+            it.baseline.placement.is_remote(leader_id) || it.failed_leaders.contains(&leader_id)
+        };
+        self.request_timeout(last_view, is_skipped, environment);
     }
 
     /// Ends the view of this node, whose machine is slow, unless the leader has changed too recently.
@@ -498,40 +486,26 @@ impl Pacemaker {
         }
     }
 
-    /// Asks to leave `view`, and the views after it whose leaders are unusable, remote or suspended. The
-    /// node keeps voting until a quorum agrees.
-    pub fn request_timeout(&mut self, view: View, environment: &mut Environment) {
-        self.request_timeout_skipping(view, true, environment);
-    }
-
-    fn request_timeout_skipping(
+    /// Asks to leave `view`, and the views after it whose leaders are unusable or other nodes for which
+    /// `is_skipped` holds. The node keeps voting until a quorum agrees.
+    fn request_timeout(
         &mut self,
-        mut view: View,
-        skips_usable: bool,
+        view: View,
+        is_skipped: impl Fn(&Self, NodeId) -> bool,
         environment: &mut Environment,
     ) {
         if !self.config.is_voter || self.requested_timeout >= Some(view) {
             return;
         }
-        let is_skipped = |view: &View| self.is_view_skipped(*view, skips_usable, environment);
+        let is_view_skipped = |view: &View| {
+            let leader_id = self.config.committee.get_leader(*view);
+            leader_id != self.config.node_id && is_skipped(self, leader_id)
+                || self.is_leader_unusable(*view, &environment.peers)
+        };
         let following = std::iter::successors(Some(view.next()), |view| Some(view.next()));
-        view = following
-            .take(self.config.quorums().node_count)
-            .take_while(is_skipped)
-            .last()
-            .unwrap_or(view);
-        self.requested_timeout = Some(view);
+        let skipped = following.take(self.config.quorums().node_count).take_while(is_view_skipped);
+        self.requested_timeout = Some(skipped.last().unwrap_or(view));
         environment.timers.wake_now();
-    }
-
-    fn is_view_skipped(&self, view: View, skips_usable: bool, environment: &Environment) -> bool {
-        let leader_id = self.config.committee.get_leader(view);
-        // A timeout for this node's own view hands that view over. If each node had suspended only
-        // itself, views would pass at network speed.
-        let is_unsuitable = leader_id != self.config.node_id
-            && (self.baseline.placement.is_remote(leader_id)
-                || self.suspensions.is_suspended(leader_id, environment.now()));
-        skips_usable && is_unsuitable || self.is_leader_unusable(view, &environment.peers)
     }
 
     pub fn get_requested_timeout(&self) -> Option<View> {
@@ -560,8 +534,15 @@ impl Pacemaker {
         is_disconnected || self.excluded_leaders.contains(&leader_id)
     }
 
+    /// R3: whether an honest node waits for the leader, so that the ledger is not merely idle.
+    pub fn is_view_failing(&self, now: Timestamp) -> bool {
+        let since = now.saturating_sub(2 * self.config.settings.min_view_timeout);
+        self.find_failed_view().is_some()
+            || self.responses.count_probing_voters(since) > self.config.quorums().max_faulty
+    }
+
     /// The highest view with more timeouts than there are faulty nodes, unless this node has left it.
-    pub fn find_failed_view(&self) -> Option<View> {
+    fn find_failed_view(&self) -> Option<View> {
         self.timeouts.find_view_with_timeouts(self.config.quorums().max_faulty + 1, self.view)
     }
 
@@ -575,17 +556,12 @@ impl Pacemaker {
         if let Some(view) = self.find_failed_view()
             && may_join
         {
-            // Nodes may disagree on who is remote or suspended. Skipping those again could go on forever.
-            self.request_timeout_skipping(view, view == self.view, environment);
+            // Nodes may disagree on who is remote. Skipping those again could go on forever.
+            self.request_timeout(view, |_, _| false, environment);
         }
         let next_view =
             self.timeouts.find_view_with_timeouts(quorums.quorum, self.view).map(View::next);
-        // A lost timeout must not keep an honest voter from counting as a participant.
-        let lowest_view = match self.participant_write_delay > self.quorum_write_delay {
-            true => self.get_previous_view(),
-            false => self.view,
-        };
-        self.timeouts.repeat_own(next_view.unwrap_or(lowest_view), &self.config, environment);
+        self.timeouts.repeat_own(next_view.unwrap_or(self.view), &self.config, environment);
         next_view
     }
 }

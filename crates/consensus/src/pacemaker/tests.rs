@@ -3,41 +3,97 @@ use std::time::Duration;
 use nuvale_types::fixtures::derive_host_key;
 use nuvale_types::{NodeId, Timeout, View};
 
-use super::{BACKOFF_DECAY_INTERVAL, Pacemaker, Participation};
-use crate::core::Chain;
+use super::backoff::ViewBackoff;
+use super::{Pacemaker, Participation};
+use crate::core::{Chain, WriteCounts};
 use crate::environment::Environment;
 use crate::fixtures::*;
-use crate::{Acknowledgement, Message};
+use crate::{Acknowledgement, Message, Timestamp};
 
 const NODE_ID: NodeId = NodeId(0);
 const MILLISECOND: Duration = Duration::from_millis(1);
+const NO_WRITES: WriteCounts = WriteCounts { requested: 0, completed: 0 };
+const FOLLOWING: Participation = Participation {
+    has_view_started: true,
+    is_proposing: false,
+    must_hand_over: false,
+    may_report: true,
+    may_join: true,
+    is_behind: false,
+    writes: [NO_WRITES; 2],
+};
 
 /// A follower in view 1, which has committed.
 struct Follower {
     pacemaker: Pacemaker,
     chain: Chain,
     environment: Environment,
+    participation: Participation,
+    offered_at: Option<Timestamp>,
+    /// Peer `index + 1` responds to a probe after this time, or never.
+    response_delays_ms: [Option<u32>; 6],
+    /// Each with its time of arrival.
+    responses: Vec<(Timestamp, NodeId, u64)>,
 }
 
 impl Follower {
     fn new() -> Self {
         let pacemaker =
             Pacemaker::new(build_config(NODE_ID), derive_host_key(NODE_ID), View(1), START_TIME);
-        Self { pacemaker, chain: build_chain(&[]), environment: build_environment(NODE_ID) }
+        Self {
+            pacemaker,
+            chain: build_chain(&[]),
+            environment: build_environment(NODE_ID),
+            participation: FOLLOWING,
+            offered_at: None,
+            response_delays_ms: [Some(0); 6],
+            responses: Vec::new(),
+        }
+    }
+
+    /// Runs a step, and another after the due responses. Returns whether this node has timed out.
+    fn run_step(&mut self) -> bool {
+        let Self { pacemaker, chain, environment, responses, .. } = self;
+        let now = environment.now();
+        pacemaker.check_leader(self.participation, self.offered_at, chain, environment);
+        for message in environment.take_messages() {
+            let Message::Probe { id, .. } = message else { continue };
+            let delays = (1..).map(NodeId).zip(self.response_delays_ms);
+            responses
+                .extend(delays.filter_map(|(peer, ms)| Some((now + ms? * MILLISECOND, peer, id))));
+        }
+        for (_, peer, id) in responses.extract_if(.., |it| it.0 <= now) {
+            pacemaker.handle_probe_reply(peer, id, now);
+        }
+        pacemaker.check_leader(self.participation, self.offered_at, chain, environment);
+        pacemaker.get_requested_timeout() >= Some(pacemaker.view)
     }
 
     /// Lets `duration` pass under a punctual leader, and returns whether this node has timed out.
     fn has_timed_out_after(&mut self, duration: Duration) -> bool {
         self.environment.advance_time(duration);
         self.pacemaker.record_leader_message(&self.chain, self.environment.now());
-        let participation = Participation {
-            has_view_started: true,
-            is_proposing: false,
-            must_hand_over: false,
-            may_report: true,
-        };
-        self.pacemaker.check_leader(participation, None, &self.chain, &mut self.environment);
-        self.pacemaker.get_requested_timeout().is_some()
+        self.run_step()
+    }
+
+    /// How long this node waits for a leader that sends no heartbeat, up to 10 s.
+    fn measure_timeout_ms(&mut self) -> Option<u32> {
+        (1..=10_000).find(|_| {
+            self.environment.advance_time(MILLISECOND);
+            self.run_step()
+        })
+    }
+
+    fn enter_view(&mut self, view: u64) {
+        self.pacemaker.enter_view(View(view), self.environment.now());
+    }
+
+    /// Enters each of `views` after this node has timed out for the previous one.
+    fn fail_views(&mut self, views: impl IntoIterator<Item = u64>) {
+        for view in views {
+            assert!(self.measure_timeout_ms().is_some());
+            self.enter_view(view);
+        }
     }
 
     /// Sends a batch, which peer `index + 1` acknowledges with the vote latency `latencies_ms[index]`.
@@ -98,12 +154,7 @@ impl Follower {
     /// Makes this node the leader, and returns whether it hands the view over.
     fn is_view_handed_over(&mut self, view: View) -> bool {
         self.pacemaker.enter_view(view, self.environment.now());
-        let participation = Participation {
-            has_view_started: true,
-            is_proposing: true,
-            must_hand_over: false,
-            may_report: true,
-        };
+        let participation = Participation { is_proposing: true, ..FOLLOWING };
         self.pacemaker.check_leader(participation, None, &self.chain, &mut self.environment);
         self.pacemaker.get_requested_timeout() >= Some(view)
     }
@@ -201,42 +252,94 @@ fn a_measurement_from_an_outage_expires() {
 #[test]
 fn limits_double_from_the_third_failed_view_on_and_decay_while_views_commit() {
     let mut follower = Follower::new();
-    let timeouts_ms = [(); 4].map(|()| {
-        follower.pacemaker.enter_view(View(1), START_TIME);
+    let timeouts_ms = [2, 3, 4, 5].map(|view| {
+        follower.fail_views([view]);
         follower.get_view_timeout_ms()
     });
     assert_eq!(timeouts_ms, [100, 100, 200, 400]);
+    // Only view 1 has a commit.
+    follower.pacemaker.requested_timeout = None;
+    follower.enter_view(1);
     let timeouts_ms = [(); 3].map(|()| {
-        assert!(!follower.has_timed_out_after(BACKOFF_DECAY_INTERVAL));
+        assert!(!follower.has_timed_out_after(Duration::from_secs(2)));
         follower.get_view_timeout_ms()
     });
     assert_eq!(timeouts_ms, [200, 100, 100]);
 }
 
 #[test]
-fn the_backoff_applies_only_to_a_leader_that_has_sent_a_timeout_or_started_its_view() {
-    let (leader_id, committee) = (NodeId(6), build_config(NODE_ID).committee);
-    for (timeout_view, has_view_started, expected_ms) in
-        [(View(0), false, 100), (View(1), false, 800), (View(0), true, 800)]
-    {
-        let Follower { mut pacemaker, chain, mut environment } = Follower::new();
-        let timeout =
-            Timeout::sign(&committee, leader_id, timeout_view, &derive_host_key(leader_id));
-        pacemaker.handle_timeouts(leader_id, &[timeout], &mut environment).unwrap();
-        (2..=6).for_each(|view| pacemaker.enter_view(View(view), START_TIME));
-        let participation = Participation {
-            has_view_started,
-            is_proposing: false,
-            must_hand_over: false,
-            may_report: true,
-        };
-        let timeout_ms = (1..=4000).find(|_| {
-            environment.advance_time(MILLISECOND);
-            pacemaker.check_leader(participation, None, &chain, &mut environment);
-            pacemaker.get_requested_timeout().is_some()
-        });
-        assert_eq!(timeout_ms, Some(expected_ms));
+fn faulty_leaders_alone_raise_a_limit_at_most_eightfold_in_a_cluster_of_any_size() {
+    for (node_count, max_faulty) in [(4, 1), (7, 2), (31, 10), (100, 33)] {
+        let mut config = build_config(NODE_ID);
+        config.committee = nuvale_types::fixtures::build_committee(node_count, max_faulty).into();
+        let mut backoff = ViewBackoff::new(&config);
+        (0..max_faulty).for_each(|_| backoff.record_failed_view(START_TIME));
+        assert!(backoff.scale_limit(MILLISECOND) <= 8 * MILLISECOND, "node_count is {node_count}");
+        (0..4 * max_faulty + 4).for_each(|_| backoff.record_failed_view(START_TIME));
+        assert!(backoff.get_extension() > Duration::ZERO, "node_count is {node_count}");
     }
+}
+
+#[test]
+fn the_backoff_applies_only_to_a_leader_that_responds() {
+    for (leader_delay_ms, expected_ms) in [(None, 100), (Some(0), 800), (Some(500), 800)] {
+        let mut follower = Follower::new();
+        follower.response_delays_ms[5] = leader_delay_ms;
+        follower.fail_views(2..=6);
+        assert_eq!(follower.measure_timeout_ms(), Some(expected_ms));
+    }
+}
+
+#[test]
+fn a_view_gets_eight_response_times_of_the_fastest_quorum() {
+    let cases = [
+        ([Some(0), Some(0), Some(0), Some(0), None, Some(9000)], Some(100)),
+        ([Some(0), Some(0), Some(0), Some(300), None, None], Some(2400)),
+        ([Some(0), Some(0), Some(0), None, None, None], None),
+    ];
+    for (response_delays_ms, expected_ms) in cases {
+        let mut follower = Follower { response_delays_ms, ..Follower::new() };
+        follower.enter_view(2);
+        assert_eq!(follower.measure_timeout_ms(), expected_ms);
+    }
+}
+
+#[test]
+fn a_node_responds_once_the_writes_before_the_probe_are_durable_and_it_may_join() {
+    let Follower { mut pacemaker, chain, mut environment, .. } = Follower::new();
+    let build_writes = |requested, completed| [NO_WRITES, WriteCounts { requested, completed }];
+    let id = u64::MAX;
+    for (may_join, completed, expected_count) in [(false, 2, 0), (true, 1, 0), (true, 2, 1)] {
+        pacemaker.handle_probe(NodeId(1), id, build_writes(2, 1), START_TIME);
+        let participation =
+            Participation { may_join, writes: build_writes(3, completed), ..FOLLOWING };
+        pacemaker.check_leader(participation, None, &chain, &mut environment);
+        let expected = vec![Message::ProbeReply { id, padding: Vec::new() }; expected_count];
+        assert_eq!(environment.take_messages(), expected);
+    }
+}
+
+/// The node is behind for one of every ten steps.
+#[test]
+fn a_lag_pauses_the_timer_of_an_offer_and_does_not_restart_it() {
+    let mut follower = Follower { offered_at: Some(START_TIME), ..Follower::new() };
+    let step_count = (1..1000).find(|index| {
+        follower.participation.is_behind = index % 10 == 0;
+        follower.has_timed_out_after(MILLISECOND)
+    });
+    assert_eq!(step_count, Some(110));
+}
+
+#[test]
+fn a_view_that_is_passed_through_counts_as_no_failure() {
+    let mut follower = Follower::new();
+    for view in 2..=6 {
+        assert!(!follower.has_timed_out_after(MILLISECOND));
+        follower.enter_view(view);
+    }
+    follower.pacemaker.end_views(View(10), &mut follower.environment);
+    assert_eq!(follower.pacemaker.get_requested_timeout(), Some(View(10)));
+    assert_eq!(follower.get_view_timeout_ms(), 100);
 }
 
 #[test]
@@ -277,14 +380,14 @@ fn faulty_peers_cannot_make_a_well_placed_leader_hand_over() {
 }
 
 #[test]
-fn the_last_two_failed_leaders_are_passed_over_for_a_while() {
-    for (elapsed_s, expected_view) in [(29, 10), (30, 8)] {
+fn only_a_rejoin_record_passes_over_the_last_two_failed_leaders() {
+    for (has_record, expected_view) in [(true, 10), (false, 8)] {
         let mut follower = Follower::new();
-        [2, 3, 8]
-            .into_iter()
-            .for_each(|view| follower.pacemaker.enter_view(View(view), START_TIME));
-        follower.environment.advance_time(Duration::from_secs(elapsed_s));
-        follower.pacemaker.end_view(&mut follower.environment);
+        follower.fail_views([2, 3, 8]);
+        match has_record {
+            true => follower.pacemaker.end_views(View(8), &mut follower.environment),
+            false => assert!(follower.measure_timeout_ms().is_some()),
+        }
         assert_eq!(follower.pacemaker.get_requested_timeout(), Some(View(expected_view)));
     }
 }
@@ -292,19 +395,19 @@ fn the_last_two_failed_leaders_are_passed_over_for_a_while() {
 #[test]
 fn a_node_does_not_pass_over_itself_after_its_view_has_failed() {
     let mut follower = Follower::new();
-    [7, 13].into_iter().for_each(|view| follower.pacemaker.enter_view(View(view), START_TIME));
-    follower.pacemaker.end_view(&mut follower.environment);
+    follower.fail_views([7, 13]);
+    follower.pacemaker.end_views(View(13), &mut follower.environment);
     assert_eq!(follower.pacemaker.get_requested_timeout(), Some(View(13)));
 }
 
 #[test]
 fn a_leader_that_cannot_sign_hands_over_once_per_maximum_view_timeout() {
-    let Follower { mut pacemaker, chain, mut environment } = Follower::new();
+    let Follower { mut pacemaker, chain, mut environment, .. } = Follower::new();
     let participation = Participation {
         has_view_started: false,
-        is_proposing: false,
         must_hand_over: true,
         may_report: false,
+        ..FOLLOWING
     };
     for (view, delay_ms, should_hand_over) in
         [(View(7), 0, true), (View(14), 3999, false), (View(21), 1, true)]

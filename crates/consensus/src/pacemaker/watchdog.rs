@@ -22,27 +22,60 @@ const MAX_MEASUREMENT_WEIGHT: Duration = Duration::from_millis(100);
 /// Older pauses count as delays of the leader.
 const MAX_PAUSE_COUNT: usize = 1024;
 
+/// A node's sequential writes up to a view's first commit: one in progress, the report, the base, the
+/// view start, and the log and the counter in each of two rounds. It has fewer round trips.
+const RESPONSES_PER_COMMIT: u32 = 8;
+/// The leader may have to ask who holds a batch, or wait for the two writes of a vote (S6).
+const RESPONSES_PER_MESSAGE: u32 = 2;
+
 /// Why this node asks to leave a view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum LeaderFault {
-    /// No message has come from it, or its view has committed nothing, within the view timeout.
-    NoProgress,
+    /// It has sent no heartbeat or, before its view's first commit, no response to a probe.
+    Silence,
+    /// Its view has committed nothing within the view timeout.
+    NoCommit,
     /// A batch that it was offered, and that a quorum holds, has stayed uncommitted for the view timeout.
     OmittedBatch,
     SlowProposals,
     SlowCommits,
-    /// It has proposed more blocks or rejoin records than an honest leader does.
-    ExcessOverhead,
+}
+
+impl LeaderFault {
+    /// How many of the quorum's response times an honest leader may need.
+    pub fn count_allowed_responses(self) -> u32 {
+        match self {
+            Self::Silence | Self::SlowProposals => RESPONSES_PER_MESSAGE,
+            Self::NoCommit | Self::OmittedBatch | Self::SlowCommits => RESPONSES_PER_COMMIT,
+        }
+    }
+}
+
+/// A delay that is `fault` once it reaches `limit`, unless the quorum is slow too.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Wait {
+    pub fault: LeaderFault,
+    /// Only the responses to later probes count.
+    pub since: Timestamp,
+    pub delay: Duration,
+    pub limit: Duration,
 }
 
 /// For how long a delay has been over its limit.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct SlowTime {
+    fault: LeaderFault,
     total: Duration,
     updated_at: Timestamp,
+    /// The measurement with which `total` has reached `MAX_SLOW_TIME`.
+    wait: Option<Wait>,
 }
 
 impl SlowTime {
+    fn new(fault: LeaderFault, now: Timestamp) -> Self {
+        Self { fault, total: Duration::ZERO, updated_at: now, wait: None }
+    }
+
     pub fn record_delay(&mut self, delay: Duration, limit: Duration, now: Timestamp) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         let factor = if delay > SEVERE_DELAY_FACTOR * limit { SEVERE_WEIGHT } else { 1 };
@@ -51,6 +84,9 @@ impl SlowTime {
             true => self.total + weight,
             false => self.total.saturating_sub(weight / SLOW_TIME_DECAY),
         };
+        if self.total >= MAX_SLOW_TIME {
+            self.wait.get_or_insert(Wait { fault: self.fault, since: now, delay, limit });
+        }
     }
 }
 
@@ -59,11 +95,13 @@ pub(super) struct Watchdog {
     /// No delay counts from before this time.
     started_at: Timestamp,
     pub leader_heard_at: Timestamp,
-    /// When this node did not run, newest first.
+    /// When this node did not run or was behind, newest first.
     pauses: VecDeque<Range<Timestamp>>,
     pub slow_proposals: SlowTime,
     pub slow_commits: SlowTime,
     pub overhead: OverheadMeter,
+    /// Whether this node has found the leader faulty.
+    pub has_verdict: bool,
 }
 
 impl Watchdog {
@@ -72,22 +110,20 @@ impl Watchdog {
             started_at: now,
             leader_heard_at: now,
             pauses: VecDeque::new(),
-            slow_proposals: SlowTime { total: Duration::ZERO, updated_at: now },
-            slow_commits: SlowTime { total: Duration::ZERO, updated_at: now },
+            slow_proposals: SlowTime::new(LeaderFault::SlowProposals, now),
+            slow_commits: SlowTime::new(LeaderFault::SlowCommits, now),
             overhead: OverheadMeter::new(config, now),
+            has_verdict: false,
         }
-    }
-
-    /// Forgets the delays of the batches so far, which this node may have caused itself.
-    pub fn restart_batch_delays(&mut self, now: Timestamp) {
-        self.started_at = now;
     }
 
     pub fn restart(&mut self, now: Timestamp) {
         (self.started_at, self.leader_heard_at) = (now, now);
     }
 
-    pub fn record_pause(&mut self, pause: Range<Timestamp>) {
+    /// `pause` may overlap the previous one, and ends no earlier.
+    pub fn record_pause(&mut self, mut pause: Range<Timestamp>) {
+        pause.start = self.pauses.front().map_or(pause.start, |newest| newest.end.max(pause.start));
         self.leader_heard_at += pause.end.saturating_sub(pause.start.max(self.leader_heard_at));
         match self.pauses.front_mut().filter(|newest| newest.end == pause.start) {
             Some(newest) => newest.end = pause.end,
@@ -104,22 +140,21 @@ impl Watchdog {
             .saturating_sub(pauses.map(|it| it.end - it.start.max(since)).sum())
     }
 
-    /// The faults that only a follower judges. `offered_at` is since when the leader has owed the
-    /// commit of an offered batch.
-    pub fn find_fault(
-        &self,
-        offered_at: Option<Timestamp>,
-        timeout: Duration,
-        now: Timestamp,
-    ) -> Option<LeaderFault> {
-        if offered_at.is_some_and(|offered_at| self.get_delay(offered_at, now) >= timeout) {
-            Some(LeaderFault::OmittedBatch)
-        } else if self.slow_proposals.total >= MAX_SLOW_TIME {
-            Some(LeaderFault::SlowProposals)
-        } else if self.slow_commits.total >= MAX_SLOW_TIME {
-            Some(LeaderFault::SlowCommits)
-        } else {
-            self.overhead.is_exceeded(now).then_some(LeaderFault::ExcessOverhead)
+    /// The leader has owed the commit of an offered batch from `since` on.
+    pub fn build_offer_wait(&self, since: Timestamp, limit: Duration, now: Timestamp) -> Wait {
+        Wait { fault: LeaderFault::OmittedBatch, since, delay: self.get_delay(since, now), limit }
+    }
+
+    pub fn list_slow_waits(&self) -> impl Iterator<Item = Wait> {
+        self.slow_proposals.wait.into_iter().chain(self.slow_commits.wait)
+    }
+
+    /// Call it once the wait of `fault` is judged.
+    pub fn reset_slow_time(&mut self, fault: LeaderFault) {
+        for slow_time in [&mut self.slow_proposals, &mut self.slow_commits] {
+            if slow_time.fault == fault {
+                *slow_time = SlowTime::new(fault, slow_time.updated_at);
+            }
         }
     }
 }

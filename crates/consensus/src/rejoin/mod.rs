@@ -42,7 +42,7 @@ pub(crate) struct Context<'replica> {
     /// Whether only pages of committed blocks help the node, or the operators ended its epoch.
     pub is_far_behind: bool,
     pub has_committed_in_view: bool,
-    /// Whether more than `f` nodes have timed out for `view`, so the ledger is not merely idle.
+    /// Whether more than `f` nodes have timed out for `view` or send probes (V1), so the ledger is not merely idle.
     pub is_view_failing: bool,
 }
 

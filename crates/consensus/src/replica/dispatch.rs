@@ -7,6 +7,7 @@ use nuvale_types::{Digest, NodeId, VerifiedBatch, VerifyError};
 use super::Replica;
 use crate::availability::{answer_batch_query, serve_blocks, serve_certificate};
 use crate::core::EnclaveEvent;
+use crate::pacemaker::is_quorum_probe;
 use crate::{Envelope, Input, Message, Output, Recipients, Timestamp};
 
 impl Replica {
@@ -36,6 +37,7 @@ impl Replica {
                     if self.catch_up.is_live_traffic_paused() {
                         self.environment.outbox.send(peer, Message::PauseLiveTraffic(true));
                     }
+                    self.pacemaker.handle_connection(peer, &mut self.environment);
                     self.availability.handle_connection(peer, &mut self.environment);
                 }
             }
@@ -156,13 +158,26 @@ impl Replica {
                     &mut self.environment.outbox,
                 );
             }
-            Message::QueryBatches(_) | Message::LostBatch(_) => {}
+            Message::QueryBatches(_) | Message::LostBatch(_) | Message::SlowWrite { .. } => {}
             Message::HaveBatches(digests) => {
                 self.config.committee.get_voter(sender)?;
                 self.availability.record_holder(sender, &digests, self.environment.now());
                 if let Some(proposer) = &mut self.proposer {
                     proposer.record_holder(sender, &digests, self.environment.now());
                 }
+            }
+            Message::Probe { id, .. } if is_quorum_probe(id) => {
+                self.config.committee.get_voter(sender)?;
+                self.pacemaker.handle_probe(
+                    sender,
+                    id,
+                    self.core.count_writes(),
+                    self.environment.now(),
+                );
+            }
+            Message::ProbeReply { id, .. } if is_quorum_probe(id) => {
+                self.config.committee.get_voter(sender)?;
+                self.pacemaker.handle_probe_reply(sender, id, self.environment.now());
             }
             Message::Probe { id, padding_bytes } => {
                 let link = self.availability.link_mut();
@@ -189,10 +204,6 @@ impl Replica {
                     (self.config.node_id, self.pacemaker.get_vote_latency(now)),
                 ];
                 self.roles.record_vote_latencies(latencies, &mut self.environment);
-            }
-            Message::SlowWrite { delay_us } => {
-                self.config.committee.get_voter(sender)?;
-                self.pacemaker.record_slow_write(sender, delay_us, self.environment.now());
             }
             Message::CommittedPage(page) => self.handle_page(sender, page),
             Message::Poll { nonce } => self.answer_poll(sender, nonce),

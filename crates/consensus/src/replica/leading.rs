@@ -135,7 +135,7 @@ impl Replica {
         // S1: the leader validates and votes as any other node does.
         if let Err(error) = self.handle_proposal(self.config.node_id, block, Vec::new()) {
             tracing::error!(%error, "own proposal is invalid: check that the enclave has this node's key");
-            self.pacemaker.request_timeout(id.view, &mut self.environment);
+            self.pacemaker.end_view(&mut self.environment);
         }
     }
 

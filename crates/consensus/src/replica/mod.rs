@@ -136,7 +136,6 @@ impl Replica {
         );
         self.core.request_signatures(self.get_signing_permission(), &mut self.environment.outbox);
         self.request_echoes();
-        self.pacemaker.measure_writes(self.core.count_writes(), &mut self.environment);
         self.advance_proposer();
         self.check_collector();
         self.watch_locks();
@@ -221,14 +220,22 @@ impl Replica {
 
     fn advance_pacemaker(&mut self) {
         let (view, chain) = (self.core.view(), self.core.chain());
+        let (may_report, is_transferring) =
+            (self.rejoin.may_report(), self.catch_up.is_transferring(chain));
+        let is_behind = is_transferring || chain.is_far_behind();
+        // V1: while the others wait for this node, further views would only raise their backoff.
+        let may_join = may_report && !is_transferring
+            || self.catch_up.is_ledger_growing(&self.config.settings, self.environment.now());
         let participation = Participation {
             has_view_started: self.core.has_view_started(),
             is_proposing: self.proposer.is_some(),
             must_hand_over: self.rejoin.must_hand_over(view),
-            may_report: self.rejoin.may_report(),
+            may_report,
+            may_join,
+            is_behind,
+            writes: self.core.count_writes(),
         };
         let timeout = self.pacemaker.get_view_timeout(self.environment.now());
-        let is_behind = self.catch_up.is_transferring(chain) || chain.is_far_behind();
         self.availability.scan_pool(timeout, is_behind, chain, &mut self.environment);
         let settings = &self.config.settings;
         let due_times = [
@@ -250,9 +257,6 @@ impl Replica {
         }
         self.pacemaker.check_leader(participation, offered_at, chain, &mut self.environment);
         self.pacemaker.send_recorded_timeout(self.core.counter(), &mut self.environment);
-        // V1: while the others wait for this node, further views would only raise their backoff.
-        let may_join = participation.may_report && !self.catch_up.is_transferring(chain)
-            || self.catch_up.is_ledger_growing(&self.config.settings, self.environment.now());
         if let Some(view) = self.pacemaker.poll_next_view(may_join, &mut self.environment) {
             self.enter_view(view);
             // The new leader may be unusable too.

@@ -29,7 +29,7 @@ impl Replica {
             committed_height: chain.committed_height(),
             certified_height: chain.get_certified_height(),
             is_far_behind: chain.is_far_behind() || self.is_epoch_terminated(),
-            is_view_failing: self.pacemaker.find_failed_view().is_some(),
+            is_view_failing: self.pacemaker.is_view_failing(self.environment.now()),
             has_committed_in_view: self.core.has_committed_in_view(),
         };
         (&mut self.rejoin, context, &self.witness)

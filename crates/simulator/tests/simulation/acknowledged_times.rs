@@ -173,7 +173,11 @@ fn a_leader_that_commits_a_misdated_base_and_withholds_the_anchor_is_replaced_wi
 #[test]
 fn known_issue_without_an_echo_round_an_outage_after_a_misdated_base_postdates_no_entry()
 -> Result<(), Violation> {
-    let delay_ms = measure_postdating_ms((4, FormatVersion::V2), 1, DAY_MS, true)?;
+    let mut cluster = Cluster::start((4, FormatVersion::V2), 1)?;
+    let acknowledged_ms = cluster.append_after_misdated_block(DAY_MS)?;
+    // The second leader would otherwise name an anchor, in a block that a later view may commit.
+    cluster.simulation.stop_host(cluster.hosts[1]);
+    let delay_ms = cluster.read_block_time_ms(true)?.saturating_sub(acknowledged_ms);
     expect_failure(delay_ms <= MAX_AHEAD_MS);
     Ok(())
 }

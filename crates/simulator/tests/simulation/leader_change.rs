@@ -202,3 +202,47 @@ fn a_faulty_leaders_distant_timeout_skips_no_honest_leader() {
         assert_eq!(result, Ok(true), "node_count is {node_count}");
     }
 }
+
+/// The `f` next leaders respond to probes and send timeouts, and start no view.
+#[test]
+fn f_stalling_leaders_in_a_row_each_get_at_most_four_view_timeouts_on_average()
+-> Result<(), Violation> {
+    let (node_count, max_faulty, view_timeout) = (31, 10, Duration::from_millis(100));
+    let mut simulation = Simulation::new(Scenario::new(node_count as u16, 0));
+    simulation.wait_for_convergence()?;
+    let status = simulation.get_status(0);
+    let get_host = |offset| (usize::from(status.leader_id.0) + offset) % node_count;
+    let faulty = Vec::from_iter((0..max_faulty).map(get_host));
+    simulation.set_packet_filter(move |sender, _, packet| {
+        let message = packet.find_message();
+        !faulty.contains(&sender)
+            || matches!(message, Some(Message::Timeouts(_) | Message::ProbeReply { .. }))
+    });
+    simulation.submit_entries(0, get_host(max_faulty), 1);
+    let timeout = 4 * max_faulty as u32 * view_timeout;
+    assert!(
+        simulation.run_until(POLL_INTERVAL, timeout, |it| !it.get_acknowledgements().is_empty())?
+    );
+    assert_eq!(
+        simulation.get_status(get_host(max_faulty)).view.0,
+        status.view.0 + max_faulty as u64
+    );
+    Ok(())
+}
+
+/// One append per 2 s outlasts each measurement of the round delay.
+#[test]
+fn a_nearly_idle_ledger_keeps_its_leader_over_links_with_a_delay_of_300_ms() -> Result<(), Violation>
+{
+    let mut simulation = Simulation::new(Scenario::new(7, 0));
+    simulation.wait_for_convergence()?;
+    let view = simulation.get_status(0).view;
+    simulation.set_network_delay(Duration::from_millis(300));
+    for index in 0..20 {
+        simulation.submit_entries(0, index % 7, 1);
+        simulation.run_for(Duration::from_secs(2))?;
+    }
+    simulation.wait_for_convergence()?;
+    assert_eq!(simulation.get_status(0).view, view);
+    Ok(())
+}

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nuvale_consensus::{Envelope, HeightWindows, Message, Status};
+use nuvale_consensus::{Envelope, HeightWindows, Message};
 use nuvale_execution::LogRecord;
 use nuvale_simulator::{HostIndex, Packet, Scenario, Simulation, StatePart, Violation};
 use nuvale_test_support::expect_failure;
@@ -190,7 +190,7 @@ fn two_slow_counters_do_not_keep_a_failed_leader() -> Result<(), Violation> {
         sender != hosts[0]
             || matches!(
                 packet.find_message(),
-                Some(Message::BatchReceived(_) | Message::SlowWrite { .. })
+                Some(Message::BatchReceived(_) | Message::ProbeReply { .. })
             )
     });
     let size = simulation.get_status(hosts[3]).committed_size;
@@ -200,7 +200,6 @@ fn two_slow_counters_do_not_keep_a_failed_leader() -> Result<(), Violation> {
     Ok(())
 }
 
-/// Two connected hosts announce no slow write, so the fastest connected quorum appears to have none.
 #[test]
 fn a_slow_counter_commits_although_connected_nodes_do_not_vote() -> Result<(), Violation> {
     let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
@@ -251,53 +250,55 @@ fn wiped_nodes_hide_no_slow_counter() -> Result<(), Violation> {
 }
 
 #[test]
-fn known_issue_nodes_that_send_only_timeouts_hide_no_slow_counter() -> Result<(), Violation> {
-    expect_failure(commits_within_ten_writes(|message| matches!(message, Message::Timeouts(_)))?);
+fn nodes_that_send_only_timeouts_hide_no_slow_counter() -> Result<(), Violation> {
+    assert!(commits_within_ten_writes(|message| matches!(message, Message::Timeouts(_)))?);
     Ok(())
 }
 
-/// Each honest host misses the timeouts of two others, so its participants (V1) are a quorum only with
-/// the two faulty hosts. Those announce writes of over an hour, and one of them leads.
-#[test]
-fn false_write_delays_and_lost_timeouts_do_not_keep_a_failed_leader() -> Result<(), Violation> {
-    let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
-    let (faulty, honest) = ([hosts[1], hosts[6]], [0, 2, 3, 4, 5].map(|offset| hosts[offset]));
-    let Status { epoch, view, .. } = simulation.get_status(hosts[2]);
-    let is_timeout = |packet: &Packet| matches!(packet.find_message(), Some(Message::Timeouts(_)));
-    simulation.set_packet_filter(move |sender, recipient, packet| {
-        let indexes = [sender, recipient].map(|host| honest.iter().position(|it| *it == host));
-        match indexes {
-            _ if !is_timeout(packet) => !hosts[..2].contains(&sender),
-            [Some(first), Some(second)] => (first + 5 - second) % 5 > 2,
-            _ => matches!(packet.find_message(), Some(Message::Timeouts(it)) if it.len() == 1),
-        }
-    });
-    let is_entered =
-        |it: &Simulation| honest.map(|host| it.get_status(host).view) == [view.next(); 5];
-    assert!(simulation.run_until(Duration::from_millis(1), COMMIT_TIMEOUT, is_entered)?);
-
-    simulation.set_packet_filter(move |sender, _, _| !faulty.contains(&sender));
-    let envelope = Envelope { epoch, message: Message::SlowWrite { delay_us: u32::MAX } };
-    for (sender, recipient) in faulty.into_iter().flat_map(|it| honest.map(|host| (it, host))) {
-        simulation.deliver_packet(sender, recipient, Packet::Message(envelope.clone()));
-    }
-    simulation.submit_entries(0, hosts[2], 1);
-    // An announcement holds for 1 s.
-    simulation.run_for(Duration::from_millis(500))?;
-    assert_eq!(simulation.get_status(hosts[2]).committed_size, 1);
-    Ok(())
+fn is_timeout_or_response(message: &Message) -> bool {
+    matches!(message, Message::Timeouts(_) | Message::ProbeReply { .. })
 }
 
-/// The announcements of a slow write may be lost.
+/// The fastest quorum then has no slow write, so only the extension helps.
 #[test]
-fn a_slow_counter_commits_without_announcements() -> Result<(), Violation> {
+fn a_slow_counter_commits_although_nodes_respond_to_probes_and_do_not_vote() -> Result<(), Violation>
+{
     let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
     simulation.set_counter_channel_delay(hosts[4], Duration::from_secs(9));
-    [hosts[0], hosts[6]].iter().for_each(|host| simulation.stop_host(*host));
-    simulation.set_packet_filter(|_, _, packet| {
-        !matches!(packet.find_message(), Some(Message::SlowWrite { .. }))
+    simulation.set_packet_filter(move |sender, _, packet| {
+        ![hosts[0], hosts[6]].contains(&sender)
+            || packet.find_message().is_some_and(is_timeout_or_response)
     });
     assert_first_commit(&mut simulation, hosts[3])
+}
+
+#[test]
+fn known_issue_nodes_that_respond_to_probes_hide_no_slow_counter() -> Result<(), Violation> {
+    expect_failure(commits_within_ten_writes(is_timeout_or_response)?);
+    Ok(())
+}
+
+/// Two leaders in a row send nothing but responses to probes, which are late, and claims of slow writes.
+#[test]
+fn false_delays_do_not_keep_a_failed_leader() -> Result<(), Violation> {
+    let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
+    let epoch = simulation.get_status(hosts[2]).epoch;
+    simulation.set_packet_filter(move |sender, _, _| !hosts[..2].contains(&sender));
+    simulation.run_for(Duration::from_millis(60))?;
+    // The ID is that of a probe at time 0.
+    let response = Message::ProbeReply { id: 1 << 63, padding: Vec::new() };
+    for message in [response, Message::SlowWrite { delay_us: u32::MAX }] {
+        for (sender, recipient) in
+            hosts[2..].iter().flat_map(|it| [(hosts[0], *it), (hosts[1], *it)])
+        {
+            let envelope = Envelope { epoch, message: message.clone() };
+            simulation.deliver_packet(sender, recipient, Packet::Message(envelope));
+        }
+    }
+    simulation.submit_entries(0, hosts[2], 1);
+    simulation.run_for(Duration::from_millis(300))?;
+    assert_eq!(simulation.get_status(hosts[2]).committed_size, 1);
+    Ok(())
 }
 
 #[test]
@@ -308,13 +309,16 @@ fn a_leader_change_completes_over_links_with_a_delay_of_seconds() -> Result<(), 
     assert_first_commit(&mut simulation, hosts[3])
 }
 
-/// Every block reaches the followers `delay` late, and every other message on time.
-fn commits_with_block_delay(delay: Duration) -> Result<bool, Violation> {
+fn is_block(packet: &Packet) -> bool {
+    matches!(packet.find_message(), Some(Message::Proposal { .. } | Message::Blocks(_)))
+}
+
+/// Every packet that `is_delayed` accepts arrives `delay` late, and every other one on time.
+fn commits_with_delay(is_delayed: fn(&Packet) -> bool, delay: Duration) -> Result<bool, Violation> {
     let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
     let (packet_sender, packets) = std::sync::mpsc::channel();
     simulation.set_packet_filter(move |sender, recipient, packet| {
-        !matches!(packet.find_message(), Some(Message::Proposal { .. } | Message::Blocks(_)))
-            || packet_sender.send((sender, recipient, packet.clone())).is_err()
+        !is_delayed(packet) || packet_sender.send((sender, recipient, packet.clone())).is_err()
     });
     simulation.submit_entries(0, hosts[3], 1);
     let (deadline, mut delayed) = (simulation.get_time() + 9 * COMMIT_TIMEOUT, VecDeque::new());
@@ -329,11 +333,17 @@ fn commits_with_block_delay(delay: Duration) -> Result<bool, Violation> {
     Ok(simulation.get_status(hosts[3]).committed_size == 1)
 }
 
+#[test]
+fn batches_that_take_30_s_to_arrive_commit() -> Result<(), Violation> {
+    assert!(commits_with_delay(|it| matches!(it, Packet::Batch(_)), Duration::from_secs(30))?);
+    Ok(())
+}
+
 /// B4 takes each proposal for a backdated one.
 #[test]
 fn known_issue_blocks_that_take_11_s_to_arrive_commit() -> Result<(), Violation> {
-    assert!(commits_with_block_delay(Duration::from_secs(9))?);
-    expect_failure(commits_with_block_delay(Duration::from_secs(11))?);
+    assert!(commits_with_delay(is_block, Duration::from_secs(9))?);
+    expect_failure(commits_with_delay(is_block, Duration::from_secs(11))?);
     Ok(())
 }
 
@@ -359,23 +369,58 @@ fn the_timeout_extension_ends_once_views_commit() -> Result<(), Violation> {
     Ok(())
 }
 
-/// No view starts for 5 minutes. Then the current and the next leader send only timeouts.
-#[test]
-fn known_issue_faulty_leaders_do_not_get_the_timeout_extension() -> Result<(), Violation> {
+/// Lets the current and the next leader send only the messages that `is_sent` accepts. Returns whether an
+/// append then commits within `max_view_timeout` for each, and 2 s to resume.
+fn commits_despite_faulty_leaders(
+    simulation: &mut Simulation,
+    host: HostIndex,
+    is_sent: fn(&Message) -> bool,
+) -> Result<bool, Violation> {
+    let leader = usize::from(simulation.get_status(host).leader_id.0);
+    let (faulty, origin) = ([leader, (leader + 1) % 7], (leader + 2) % 7);
+    simulation.set_packet_filter(move |sender, _, packet| {
+        !faulty.contains(&sender) || packet.find_message().is_some_and(is_sent)
+    });
+    let started_at = simulation.get_time();
+    assert_first_commit(simulation, origin)?;
+    Ok(simulation.get_time() - started_at <= Duration::from_secs(10))
+}
+
+/// No view starts for 5 minutes, although a quorum responds to probes.
+fn commits_after_lost_reports(is_sent: fn(&Message) -> bool) -> Result<bool, Violation> {
     let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
     simulation.set_packet_filter(|_, _, it| !matches!(it.find_message(), Some(Message::Report(_))));
     simulation.restart_host(hosts[0]);
     simulation.run_for(Duration::from_secs(300))?;
-    let leader = usize::from(simulation.get_status(hosts[1]).leader_id.0);
-    let (faulty, origin) = ([leader, (leader + 1) % 7], (leader + 2) % 7);
-    simulation.set_packet_filter(move |sender, _, packet| {
-        !faulty.contains(&sender) || matches!(packet.find_message(), Some(Message::Timeouts(_)))
-    });
-    let started_at = simulation.get_time();
-    assert_first_commit(&mut simulation, origin)?;
-    let duration = simulation.get_time() - started_at;
-    // `max_view_timeout` for each faulty leader, and 2 s to resume.
-    expect_failure(duration <= Duration::from_secs(10));
+    commits_despite_faulty_leaders(&mut simulation, hosts[1], is_sent)
+}
+
+#[test]
+fn leaders_that_send_only_timeouts_do_not_get_the_timeout_extension() -> Result<(), Violation> {
+    assert!(commits_after_lost_reports(|message| matches!(message, Message::Timeouts(_)))?);
+    Ok(())
+}
+
+#[test]
+fn known_issue_leaders_that_respond_to_probes_do_not_get_the_timeout_extension()
+-> Result<(), Violation> {
+    expect_failure(commits_after_lost_reports(is_timeout_or_response)?);
+    Ok(())
+}
+
+/// Two hosts are silent, and a third one's counter hangs for 5 minutes.
+#[test]
+fn an_outage_fails_no_view_and_leaves_no_extension_to_faulty_leaders() -> Result<(), Violation> {
+    let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
+    let (view, outage) = (simulation.get_status(hosts[1]).view, Duration::from_secs(300));
+    simulation.set_packet_filter(move |sender, _, _| !hosts[5..].contains(&sender));
+    simulation.set_counter_channel_delay(hosts[4], outage);
+    simulation.request_block(hosts[1]);
+    simulation.run_for(Duration::from_secs(1))?;
+    simulation.set_counter_channel_delay(hosts[4], Duration::ZERO);
+    simulation.run_for(outage - Duration::from_secs(2))?;
+    assert_eq!(simulation.get_status(hosts[1]).view, view);
+    assert!(commits_despite_faulty_leaders(&mut simulation, hosts[1], is_timeout_or_response)?);
     Ok(())
 }
 

@@ -70,19 +70,6 @@ fn slow_disks_of_two_leaders_at_most_double_p99() {
     expect_failure(report.clients.total.latency.p99_ms < 2.0 * get_p99_ms(&report, 1));
 }
 
-/// Node 4 is in every quorum, and restarts at second 20.
-#[test]
-fn a_restarted_node_connects_over_a_round_trip_of_1200_ms() {
-    let steps = [
-        r#"at_s = 1, action = "slow", delay_ms = 1200, nodes = [4]"#,
-        r#"at_s = 1, action = "kill", nodes = [5, 6]"#,
-        r#"at_s = 20, action = "kill", nodes = [4], duration_s = 0.1"#,
-    ];
-    let report = run_simulation(build_simulation("lan", 7, 0.0002, 60.0, &steps));
-    assert_eq!(report.clients.seconds[10].failed_count, 0);
-    expect_failure(report.clients.seconds[60].failed_count == 0);
-}
-
 /// Two seconds at five times the peak, and then five at the peak.
 #[test]
 fn p99_is_back_3_s_after_an_overload() {

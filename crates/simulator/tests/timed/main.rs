@@ -3,6 +3,7 @@
 mod full_links;
 mod known_issues;
 mod large_clusters;
+mod long_links;
 mod outages;
 mod profiles;
 mod search;

@@ -3,9 +3,7 @@
 use std::rc::Rc;
 
 use nuvale_consensus::Input;
-use nuvale_flow::limits::{
-    DIAL_BACKOFF, HANDSHAKE_TIMEOUT, MAX_DIAL_INTERVAL, MAX_IDLE_INTERVALS, PEER_CONNECT_TIMEOUT,
-};
+use nuvale_flow::limits::{DIAL_BACKOFF, HANDSHAKE_TIMEOUT, MAX_DIAL_INTERVAL, MAX_IDLE_INTERVALS};
 use nuvale_flow::peer::{Channel, Outbox, get_ping_interval};
 use nuvale_types::NodeId;
 
@@ -96,7 +94,7 @@ impl Links {
                 }
                 destination.peer_port.connect_tcp(&host.interface, (host.node_id, channel)).await
             };
-            let socket = run_with_timeout(PEER_CONNECT_TIMEOUT, connecting).await??;
+            let socket = run_with_timeout(HANDSHAKE_TIMEOUT, connecting).await??;
             run_with_timeout(HANDSHAKE_TIMEOUT, connect_tls(socket, threads)).await?
         };
         let (mut failure_count, mut dialed_at) = (0, read_time());
@@ -116,7 +114,10 @@ impl Links {
     /// Returns when the peer has been idle for too long.
     async fn send_pings(&self, peer: NodeId, channel: Channel) {
         let idle_count = &self.peers.get_link(peer, channel).idle_interval_count;
-        while idle_count.replace(idle_count.get() + 1) < MAX_IDLE_INTERVALS {
+        let first_frame_due_at = read_time() + HANDSHAKE_TIMEOUT;
+        while idle_count.replace(idle_count.get() + 1) < MAX_IDLE_INTERVALS
+            || read_time() < first_frame_due_at
+        {
             self.peers.send_ping(peer, channel);
             sleep_for(get_ping_interval(channel, self.resources.cluster.hosts.len())).await;
         }
