@@ -245,7 +245,8 @@ fn another_offer_does_not_suppress_that_of_a_proposed_batch() {
     let mut builder = ChainBuilder::new((**chain.state().committee()).clone());
     builder.state = chain.state().clone();
     availability.config.settings.vote_routing = crate::VoteRouting::Leader;
-    let [other, victim] = [2, 3].map(|id| build_batch(NodeId(id), 0, &sign_stream::<1>(id.into(), 1)));
+    let [other, victim] =
+        [2, 3].map(|id| build_batch(NodeId(id), 0, &sign_stream::<1>(id.into(), 1)));
     let full_block = builder.commit_batches(vec![victim.clone()]).blocks[0].full_block.clone();
     chain.insert_pending(PendingBlock {
         id: full_block.id,

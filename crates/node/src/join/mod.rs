@@ -5,7 +5,6 @@ mod adoption;
 mod backfill;
 mod deferred_replay;
 mod loss_exchange;
-mod requested_pages;
 mod service;
 mod signed_losses;
 

@@ -16,9 +16,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::SignedLosses;
-use super::requested_pages::RequestedPages;
 use crate::clock::Clock;
-use crate::peer::{Frame, JoinHandler, Peers};
+use crate::peer::{Frame, JoinHandler, Peers, RequestedPages};
 use crate::stored_blocks::{PageCertificates, StoredBlocks};
 
 /// One peer's snapshot requests that may be in progress, or its replies in one queue. Further ones are dropped.
@@ -75,7 +74,9 @@ pub struct JoinClient {
 
 impl JoinClient {
     pub fn send_request(&self, peer: NodeId, request: JoinRequest) {
-        self.requested_pages.record_request(peer, &request);
+        if let JoinRequest::History { epoch, request } = request {
+            self.requested_pages.record_request(peer, epoch, request);
+        }
         self.peers.send_frame(peer, Channel::CatchUp, Frame::JoinRequest(encode(&request).into()));
     }
 

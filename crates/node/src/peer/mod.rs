@@ -11,6 +11,7 @@ mod link;
 mod origin_tag;
 mod reader;
 mod readers;
+mod requested_pages;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -35,6 +36,7 @@ pub use self::inline_readers::InlineReaders;
 use self::link::SOCKET_BUFFER_BYTES;
 pub use self::reader::{OpenConnection, QueuePermit, Reader, ReaderMailbox};
 pub use self::readers::{PeerInputs, PeerReaders};
+pub use self::requested_pages::RequestedPages;
 pub use self::topology::Peers;
 use crate::listener::{AcceptedSocket, accept_connections, accept_tls};
 use crate::membership::Membership;

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use nuvale_consensus::{Envelope, Recipients};
+use nuvale_consensus::{Envelope, Message, Recipients};
 use nuvale_flow::peer::{Channel, Roles, Route, Routes};
 use nuvale_types::encoding::encode;
 use nuvale_types::{Batch, Committee, Digest, NodeId, NodeIdentity, PublicKey};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::RequestedPages;
 use super::frame::Frame;
 use super::link::Link;
 use super::origin_tag::OriginTag;
@@ -32,10 +33,17 @@ pub struct Peers {
     topology: RwLock<Topology>,
     /// Zero, except for a faulty behavior on a test ledger.
     relay_delay: Mutex<Duration>,
+    /// Those of catch-up.
+    pub(super) requested_pages: RequestedPages,
 }
 
 impl Peers {
     pub fn send_message(&self, recipients: Recipients, envelope: &Envelope) {
+        if let (Recipients::One(peer), Message::FetchCommitted(request)) =
+            (recipients, &envelope.message)
+        {
+            self.requested_pages.record_request(peer, envelope.epoch, *request);
+        }
         let (channel, encoded) = (envelope.message.get_channel(), Bytes::from(encode(envelope)));
         let node_ids = match recipients {
             Recipients::One(node_id) => node_id..=node_id,

@@ -1,8 +1,8 @@
-//! The history pages that this node awaits. Only those are decoded and verified when they arrive.
+//! The pages of blocks that this node awaits. Only those are decoded and verified when they arrive.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use nuvale_consensus::{BlockPage, JoinRequest, PageRequest};
+use nuvale_consensus::{BlockPage, PageRequest};
 use nuvale_flow::limits::MAX_READS_PER_PEER;
 use nuvale_types::{Epoch, EpochChain, NodeId};
 use parking_lot::Mutex;
@@ -12,14 +12,13 @@ use parking_lot::Mutex;
 const MAX_REQUESTS_PER_PEER: usize = 2 * MAX_READS_PER_PEER;
 
 #[derive(Default)]
-pub(super) struct RequestedPages(Mutex<BTreeMap<NodeId, VecDeque<(Epoch, PageRequest)>>>);
+pub struct RequestedPages(Mutex<BTreeMap<NodeId, VecDeque<(Epoch, PageRequest)>>>);
 
 impl RequestedPages {
-    pub fn record_request(&self, peer: NodeId, request: &JoinRequest) {
-        let JoinRequest::History { epoch, request } = request else { return };
+    pub fn record_request(&self, peer: NodeId, epoch: Epoch, request: PageRequest) {
         let mut requests_by_peer = self.0.lock();
         let requests = requests_by_peer.entry(peer).or_default();
-        requests.push_front((*epoch, *request));
+        requests.push_front((epoch, request));
         requests.truncate(MAX_REQUESTS_PER_PEER);
     }
 
@@ -39,7 +38,7 @@ impl RequestedPages {
     }
 
     /// Returns whether `peer` has yet to answer this request, and marks it as answered.
-    fn take_request(&self, peer: NodeId, epoch: Epoch, request: PageRequest) -> bool {
+    pub fn take_request(&self, peer: NodeId, epoch: Epoch, request: PageRequest) -> bool {
         let mut requests_by_peer = self.0.lock();
         let Some(requests) = requests_by_peer.get_mut(&peer) else { return false };
         let index = requests.iter().rposition(|it| *it == (epoch, request));
@@ -68,7 +67,7 @@ mod tests {
     fn record_requests(count: usize) -> RequestedPages {
         let pages = RequestedPages::default();
         for request in (0..count).map(build_request) {
-            pages.record_request(NodeId(1), &JoinRequest::History { epoch: Epoch(0), request });
+            pages.record_request(NodeId(1), Epoch(0), request);
         }
         pages
     }
