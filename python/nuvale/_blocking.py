@@ -195,7 +195,8 @@ class Client(BaseClient):
         """Proves what a member has sent and received between two cutoffs.
 
         The iterator yields the receipts of the `sent_count` sent entries, and then those of the
-        received ones. `Cluster.verify_lines` checks the `to_json()` of all of them offline.
+        received ones. Save the statement's `to_json()` and then those with `write_receipts`, which
+        marks their lines, so that `Cluster.verify_lines` also notices a missing first line.
         """
         operation = self._client.read_statement(member_id, convert_time(since), convert_time(until))
         statement, receipts = operation.wait()

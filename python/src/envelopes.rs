@@ -101,9 +101,11 @@ impl Pages {
                 return Ok(false);
             }
             let epochs = self.client.cluster().get_epochs();
-            self.buffer
-                .lock()
-                .extend(page.into_iter().map(|it| Receipt::from_verified(it, epochs.clone())));
+            self.buffer.lock().extend(page.into_iter().map(|verified| {
+                let mut receipt = Receipt::from_verified(verified, epochs.clone());
+                receipt.is_of_statement = matches!(*source, PageSource::Statement(_));
+                receipt
+            }));
         }
         Ok(true)
     }

@@ -46,6 +46,7 @@ pub fn convert_error(error: Error) -> PyErr {
         | Error::UnconfirmedRepeat(_)
         | Error::UnconfirmedFirstSequence
         | Error::Shutdown => UnavailableError::new_err(message),
+        Error::ThreadStart(_) => PyOSError::new_err(message),
         Error::UnknownKey
         | Error::ReadOnlyKey
         | Error::NotMember

@@ -20,6 +20,8 @@ pub struct Receipt {
     /// Whether the append that returned it found its idempotency key committed.
     #[pyo3(get)]
     pub is_repeat: bool,
+    /// Whether `write_receipts` marks its line as a part of a statement.
+    pub is_of_statement: bool,
     /// Include the certificate's epoch. They need no lock, so a forked child may use the receipt.
     epochs: Arc<EpochChain>,
 }
@@ -32,11 +34,16 @@ enum Content {
 
 impl Receipt {
     pub fn from_committed(entry: CommittedEntry, epochs: Arc<EpochChain>) -> Self {
-        Self { content: Content::Shared(entry), is_repeat: false, epochs }
+        Self { content: Content::Shared(entry), is_repeat: false, is_of_statement: false, epochs }
     }
 
     pub fn from_verified(receipt: nuvale_types::Receipt, epochs: Arc<EpochChain>) -> Self {
-        Self { content: Content::Complete(Box::new(receipt)), is_repeat: false, epochs }
+        Self {
+            content: Content::Complete(Box::new(receipt)),
+            is_repeat: false,
+            is_of_statement: false,
+            epochs,
+        }
     }
 
     pub fn build_receipt(&self) -> nuvale_types::Receipt {

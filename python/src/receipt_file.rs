@@ -1,6 +1,6 @@
 //! Saves many receipts, formatted on all cores.
 
-use nuvale_client::format_receipts_in_parallel;
+use nuvale_client::{StatementReader, format_receipts_in_parallel};
 use pyo3::exceptions::{PyOSError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -20,8 +20,14 @@ pub fn write_receipts(py: Python, receipts: Vec<Py<Receipt>>, file: &Bound<PyAny
         return Err(PyValueError::new_err("the receipts are of different ledgers"));
     }
     let pool = Executor::get_current()?.get_thread_pool()?;
-    for group in receipts.chunks(LINES_PER_GROUP) {
-        let format_group = || format_receipts_in_parallel(group, |receipt| receipt.build_receipt());
+    let parts = receipts.chunk_by(|left, right| left.is_of_statement == right.is_of_statement);
+    for group in parts.flat_map(|part| part.chunks(LINES_PER_GROUP)) {
+        let format_group = || match group[0].is_of_statement {
+            true => {
+                StatementReader::format_marked_receipts_in_parallel(group, |it| it.build_receipt())
+            }
+            false => format_receipts_in_parallel(group, |it| it.build_receipt()),
+        };
         let texts = py.detach(|| pool.install(format_group));
         for text in texts.map_err(|error| PyValueError::new_err(error.to_string()))? {
             write_all(file, &text)?;

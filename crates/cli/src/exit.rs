@@ -100,6 +100,7 @@ fn get_client_exit_code(error: &ClientError) -> u8 {
         | ClientError::UnconfirmedFirstSequence
         | ClientError::TooFewStatuses { .. }
         | ClientError::UnconfirmedChange(_)
+        | ClientError::ThreadStart(_)
         | ClientError::Shutdown => 3,
         _ => 1,
     }

@@ -177,6 +177,9 @@ pub enum Error {
     NoAgreement,
     #[error("the runtime shut down")]
     Shutdown,
+    /// The process lacks a thread or a descriptor. The call can be repeated.
+    #[error("cannot start a thread for writers: {0}")]
+    ThreadStart(String),
     /// Permanent: every later request of the client fails in the same way.
     #[error(transparent)]
     Fork(#[from] Arc<Fork>),
@@ -204,6 +207,7 @@ impl AppendError {
                 | Error::KeyedTimeout(_)
                 | Error::NoAgreement
                 | Error::Shutdown
+                | Error::ThreadStart(_)
                 | Error::Fork(_)),
             ) => Self::Unknown(cause),
             rejection => Self::Rejected(rejection),

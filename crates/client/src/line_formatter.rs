@@ -113,9 +113,17 @@ pub fn format_receipts_in_parallel<T: Sync>(
     items: &[T],
     build_receipt: impl Fn(&T) -> Receipt + Sync,
 ) -> serde_json::Result<Vec<Vec<u8>>> {
+    format_prefixed_receipts_in_parallel(b"", items, build_receipt)
+}
+
+pub(crate) fn format_prefixed_receipts_in_parallel<T: Sync>(
+    prefix: &[u8],
+    items: &[T],
+    build_receipt: impl Fn(&T) -> Receipt + Sync,
+) -> serde_json::Result<Vec<Vec<u8>>> {
     let format_job = |job: &[T]| {
         let mut text = Vec::new();
-        format_receipts(&mut text, job.iter().map(&build_receipt)).map(|()| text)
+        format_prefixed_receipts(&mut text, prefix, job.iter().map(&build_receipt)).map(|()| text)
     };
     map_in_parallel(items.chunks(LINES_PER_JOB), format_job).into_iter().collect()
 }

@@ -144,6 +144,7 @@ impl From<Error> for ApiError {
             | Error::Signer(_)
             | Error::UnconfirmedRepeat(_)
             | Error::UnconfirmedFirstSequence
+            | Error::ThreadStart(_)
             | Error::Shutdown => ErrorCode::Unavailable,
         };
         code.with_message(error)

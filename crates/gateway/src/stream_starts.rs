@@ -34,8 +34,9 @@ impl StreamStarts {
             let ids = client.list_claimed_streams(stream_id).await.unwrap_or_default();
             let committee = client.cluster().get_committee();
             let limit = committee.configuration().limits.max_streams_per_member as usize;
-            let is_decided = ids.contains(&stream_id) || ids.len() >= limit;
-            if !is_decided && ids.union(&competitor_ids).count() > limit {
+            let is_decided =
+                ids.contains(&stream_id) || committee.count_limited_streams(&ids) >= limit;
+            if !is_decided && committee.count_limited_streams(ids.union(&competitor_ids)) > limit {
                 shared_turn = None;
                 exclusive_turn = Some(self.turns.write().await);
             }

@@ -69,6 +69,10 @@ pub enum EnvelopeError {
     Inactive,
     #[error("an entry with an idempotency key needs a KeyedWriter, and a KeyedWriter needs a key")]
     WrongWriter,
+    #[error(
+        "stream {0} is reserved for idempotency keys: use a lower stream ID, or append with a key"
+    )]
+    ReservedStream(StreamId),
 }
 
 /// What a sender states about an entry, besides its payload.

@@ -87,6 +87,20 @@ impl Committee {
     pub fn is_keyed_stream(&self, stream_id: StreamId) -> bool {
         self.find_keyed_streams().is_some_and(|streams| streams.contains(stream_id))
     }
+
+    /// I2: whether no numbered stream may start at `stream_id`. Before format version 3, that keeps the default keyed
+    /// streams free for its activation.
+    pub fn is_reserved_stream(&self, stream_id: StreamId) -> bool {
+        self.find_keyed_streams().unwrap_or(KeyedStreams::DEFAULT).contains(stream_id)
+    }
+
+    /// How many of `stream_ids` count toward `max_streams_per_member`.
+    pub fn count_limited_streams<'ids>(
+        &self,
+        stream_ids: impl IntoIterator<Item = &'ids StreamId>,
+    ) -> usize {
+        stream_ids.into_iter().filter(|id| !self.is_keyed_stream(**id)).count()
+    }
 }
 
 /// The part of a submission that only a keyed one has.

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import io
 import json
 import time
 import uuid
@@ -302,6 +303,31 @@ def test_no_command_prints_a_part_of_an_open_range(shared_cluster, command):
     arguments = *command, f"--until={(get_time() + timedelta(days=1)).isoformat()}"
     options = {"expected_code": 2, "expected_error": "range is open"}
     assert run_as_member(shared_cluster, 0, *arguments, **options) == ""
+
+
+def test_saved_receipts_of_a_statement_do_not_verify_without_its_first_line(shared_cluster):
+    bank = shared_cluster.create_client(1)
+    since = bank.prove_cutoff(get_time()).time
+    single = bank.append_once(b"payment", create_label(), to=[1])
+    statement, receipts = bank.read_statement(since=since, until=get_time())
+    file, cluster = io.BytesIO(), nuvale.Cluster(shared_cluster.cluster_file)
+    nuvale.write_receipts([single, *receipts], file)
+    single_line, *lines = file.getvalue().splitlines(keepends=True)
+    cluster.verify_lines([single_line])
+    cluster.verify_lines([statement.to_json(), *lines])
+    with pytest.raises(nuvale.VerificationError, match="statement"):
+        cluster.verify_lines(lines[:1])
+
+
+def test_keyed_streams_take_no_numbered_entry_and_do_not_count_toward_the_limit(cluster):
+    cluster.change_configuration("--max-streams-per-member=1")
+    client = cluster.create_client()
+    keyed_stream_id = client.append_once(b"payment", "key").stream_id
+    with pytest.raises(ValueError, match="reserved for idempotency keys"):
+        client.open_stream(keyed_stream_id)
+    client.open_stream(0).append(b"entry")
+    with pytest.raises(nuvale.RefusedError, match="max_streams_per_member"):
+        client.open_stream(1)
 
 
 def test_a_statement_verifies_only_if_it_is_complete(shared_cluster, stream_id):

@@ -20,7 +20,7 @@ def run_without_new_threads(function):
         os.seteuid(65534)
     try:
         return function()
-    except OSError as error:
+    except (OSError, nuvale.OutcomeUnknownError) as error:
         return error
     finally:
         if is_root:
@@ -29,6 +29,9 @@ def run_without_new_threads(function):
 
 client = nuvale.Client(nuvale.Cluster(cluster_file), key_file, timeout=20)
 assert run_without_new_threads(lambda: client.get_next_sequence(0)) == 0
+append_payment = lambda: client.append_once(b"payment", "key")
+assert "cannot start a thread" in str(run_without_new_threads(append_payment))
+assert not append_payment().is_repeat
 receipts = [client.open_stream(0).append(b"entry")]
 save_receipts = lambda: nuvale.write_receipts(receipts, io.BytesIO())
 assert isinstance(run_without_new_threads(save_receipts), OSError)

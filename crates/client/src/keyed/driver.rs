@@ -17,7 +17,7 @@ use super::shared::SharedQueue;
 use super::single_stream::Rounds;
 use crate::Client;
 use crate::clock::convert_to_instant;
-use crate::writer::{KeyedOutcomes, KeyedSender};
+use crate::writer::{KeyedOutcomes, KeyedSender, TaskHandle};
 
 /// Of one writer, apart from those that have stalled.
 const MAX_CONCURRENT_READS: usize = 8;
@@ -31,7 +31,11 @@ impl Drop for ShutdownGuard {
     }
 }
 
-pub(super) fn start_driver(client: Client, member_id: MemberId) -> Arc<SharedQueue> {
+pub(super) fn start_driver(
+    client: Client,
+    member_id: MemberId,
+    task: TaskHandle,
+) -> Arc<SharedQueue> {
     let is_single_stream = client.cluster().get_committee().find_keyed_streams().is_none();
     let (sender, receiver) = is_single_stream.then(mpsc::unbounded_channel).unzip();
     let queue = Arc::new(SharedQueue::new(client, member_id, sender));
@@ -44,13 +48,13 @@ pub(super) fn start_driver(client: Client, member_id: MemberId) -> Arc<SharedQue
             let Some(requests) = Box::pin(rounds.run(&mut receiver)).await else { return };
             queue.adopt_requests(requests, receiver);
         }
-        perform_actions(queue).await;
+        perform_actions(queue, task).await;
     });
     queue
 }
 
 /// Ends once the writer is dropped and every entry has its outcome.
-async fn perform_actions(queue: &Arc<SharedQueue>) {
+async fn perform_actions(queue: &Arc<SharedQueue>, task: TaskHandle) {
     let owner = queue.clone();
     let deliver_outcomes =
         move |KeyedOutcomes { outcomes, group_interval, get_cause }: KeyedOutcomes| {
@@ -61,10 +65,8 @@ async fn perform_actions(queue: &Arc<SharedQueue>) {
                     .for_each(|(id, outcome)| queue.handle_append_outcome(id, outcome));
             });
         };
-    let Ok(sender) = KeyedSender::start(&queue.client, queue.member_id, Box::new(deliver_outcomes))
-    else {
-        return;
-    };
+    let sender =
+        KeyedSender::start(&queue.client, queue.member_id, task, Box::new(deliver_outcomes));
     let read_permits = Semaphore::new(MAX_CONCURRENT_READS);
     let (mut actions, mut operations) = (Vec::new(), FuturesUnordered::new());
     let (mut timer, mut timer_time) =

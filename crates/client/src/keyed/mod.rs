@@ -30,6 +30,7 @@ pub use self::outcome::KeyedEntry;
 pub use self::record::KeyedRecord;
 use self::shared::SharedQueue;
 use crate::clock::{convert_to_instant, read_time};
+use crate::writer::allocate_task;
 use crate::{AppendError, Client, Error, Rejection};
 
 /// The limit for entries without an outcome, each with [`ENTRY_OVERHEAD_BYTES`].
@@ -70,7 +71,7 @@ impl Client {
         {
             return Ok(KeyedWriter(state));
         }
-        let queue = driver::start_driver(self.clone(), member_id);
+        let queue = driver::start_driver(self.clone(), member_id, allocate_task()?);
         let state =
             Arc::new(WriterState { queue, budget: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)) });
         writers.push((runtime_id, Arc::downgrade(&state) as _));

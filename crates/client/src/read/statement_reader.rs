@@ -19,7 +19,7 @@ use super::selection_reader::SelectionReader;
 use super::times::require_size;
 use crate::client::Node;
 use crate::documents::STATEMENT_MARKER;
-use crate::line_formatter::format_prefixed_receipts;
+use crate::line_formatter::{format_prefixed_receipts, format_prefixed_receipts_in_parallel};
 use crate::{Client, CommittedEntry, Error, NodeError};
 
 /// A node's answer without its signature.
@@ -151,6 +151,14 @@ impl StatementReader {
         receipts: impl IntoIterator<Item = Receipt>,
     ) -> serde_json::Result<()> {
         format_prefixed_receipts(buffer, STATEMENT_MARKER, receipts)
+    }
+
+    /// The same, like [`crate::format_receipts_in_parallel`].
+    pub fn format_marked_receipts_in_parallel<T: Sync>(
+        items: &[T],
+        build_receipt: impl Fn(&T) -> Receipt + Sync,
+    ) -> serde_json::Result<Vec<Vec<u8>>> {
+        format_prefixed_receipts_in_parallel(STATEMENT_MARKER, items, build_receipt)
     }
 
     /// Returns up to `max_count` receipts, and none after the last. After an error or a cancellation, the next

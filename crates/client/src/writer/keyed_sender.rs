@@ -8,9 +8,9 @@ use nuvale_types::{MemberId, StreamKey};
 use super::driver::Driver;
 use super::inbox::Inbox;
 use super::keyed_link::{KeyedCallback, KeyedLink};
-use super::{StreamOptions, allocate_task};
+use super::{StreamOptions, TaskHandle};
+use crate::Client;
 use crate::clock::read_time;
-use crate::{Client, Error};
 
 /// Dropping it ends its task once every entry has its outcome.
 pub(crate) struct KeyedSender(Arc<Inbox>);
@@ -20,22 +20,23 @@ impl KeyedSender {
     pub fn start(
         client: &Client,
         member_id: MemberId,
+        task: TaskHandle,
         callback: KeyedCallback,
-    ) -> Result<Self, Error> {
+    ) -> Self {
         let streams = client.cluster().get_committee().find_keyed_streams();
         let streams = streams.expect("the ledger has format version 3");
         let router = client.0.router.clone();
         let writer =
             Writer::for_keyed_streams(router, member_id, streams, rand::random(), read_time());
         let stream_id = writer.find_head_request().expect("a new writer has no head").stream_id;
-        let (task, options) = (allocate_task()?, StreamOptions::default());
+        let options = StreamOptions::default();
         let inbox = Arc::new(Inbox::new(client, &options, task.clone()));
         let stream = StreamKey { member_id, stream_id };
         let mut driver =
             Driver::new(client.clone(), stream, writer, inbox.clone(), options, task.clone());
         driver.keyed_link = Some(KeyedLink::new(callback));
         task.start_task(driver);
-        Ok(Self(inbox))
+        Self(inbox)
     }
 
     /// Returns false if the task has ended, so that they get no outcome.

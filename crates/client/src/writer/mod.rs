@@ -24,12 +24,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nuvale_flow::{Timestamp, Writer, WriterOptions};
-use nuvale_types::{Digest, StreamHead, StreamId, StreamKey};
+use nuvale_types::{Digest, EnvelopeError, StreamHead, StreamId, StreamKey};
 use tokio::sync::oneshot;
 
 pub use self::chain::AppendChain;
 use self::driver::Driver;
-use self::event_loop::TaskHandle;
+pub(crate) use self::event_loop::TaskHandle;
 use self::inbox::{Admission, Inbox, Recipient};
 pub(crate) use self::keyed_link::KeyedOutcomes;
 pub(crate) use self::keyed_sender::KeyedSender;
@@ -128,6 +128,12 @@ impl Client {
         options: StreamOptions,
     ) -> Result<StreamWriter, Error> {
         self.link_supplied_checkpoint().await?;
+        let (committee, stream_id) = (self.cluster().get_committee(), stream.stream_id);
+        if committee.is_keyed_stream(stream_id)
+            || head == StreamHead::EMPTY && committee.is_reserved_stream(stream_id)
+        {
+            return Err(EnvelopeError::ReservedStream(stream_id).into());
+        }
         if head == StreamHead::EMPTY {
             self.check_stream_limit(stream).await?;
         }
@@ -183,11 +189,14 @@ impl Client {
         let claimed = self.retry_for_stream(stream_id, |node| node.list_streams(member_id)).await?;
         let get_limit =
             || self.cluster().get_committee().configuration().limits.max_streams_per_member;
-        if claimed.len() >= get_limit() as usize && !claimed.contains(&stream_id) {
+        let is_full = |ids: &mut dyn Iterator<Item = &StreamId>| {
+            self.cluster().get_committee().count_limited_streams(ids) >= get_limit() as usize
+        };
+        if is_full(&mut claimed.iter()) && !claimed.contains(&stream_id) {
             // The operators may have raised the limit in an epoch that has no entry yet.
-            self.fetch_epochs_until(|| claimed.len() < get_limit() as usize).await?;
+            self.fetch_epochs_until(|| !is_full(&mut claimed.iter())).await?;
             let (confirmed, limit) = (self.list_streams(member_id).await?, get_limit());
-            if confirmed.len() >= limit as usize && !confirmed.contains(&stream_id) {
+            if is_full(&mut confirmed.iter()) && !confirmed.contains(&stream_id) {
                 return Err(Error::TooManyStreams { limit });
             }
         }
@@ -283,11 +292,8 @@ impl Drop for StreamWriter {
     }
 }
 
-fn allocate_task() -> Result<TaskHandle, Error> {
-    TaskHandle::allocate().map_err(|error| {
-        tracing::error!(%error, "cannot start a thread for writers");
-        Error::Shutdown
-    })
+pub(crate) fn allocate_task() -> Result<TaskHandle, Error> {
+    TaskHandle::allocate().map_err(|error| Error::ThreadStart(error.to_string()))
 }
 
 fn attach_future(payload: Bytes) -> ((Bytes, Recipient), PendingAppend) {

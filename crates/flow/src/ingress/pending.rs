@@ -82,9 +82,8 @@ impl PendingSubmissions {
             VerifyError::WrongReadEpoch => RefusalReason::WrongEpoch.into(),
             error => Refusal::from_error(error),
         })?;
-        // I2: keeps the default keyed streams free for the activation of format version 3.
         if committee.find_keyed_streams().is_none()
-            && KeyedStreams::DEFAULT.contains(stream.stream_id)
+            && committee.is_reserved_stream(stream.stream_id)
             && head == StreamHead::EMPTY
         {
             return Err(Refusal::from_error(format!(
