@@ -71,7 +71,7 @@ impl Client {
     /// quorum only if the voters disagree about one without a proof.
     pub(crate) async fn fetch_keyed_head(&self, stream: StreamKey) -> Result<StreamHead, Error> {
         let (read, mut answers) = (|node: Node| node.read_short_head(stream, 0), Vec::new());
-        self.poll_known_voters(None, AnswerLength::Long, read, |_, answer| answers.push(answer))
+        self.poll_known_voters(None, AnswerLength::Short, read, |_, answer| answers.push(answer))
             .await?;
         let head = select_head(&answers, answers.len());
         match answers.iter().all(|it| it.head.next_sequence <= head.next_sequence) {
@@ -156,7 +156,7 @@ impl Client {
         let (origin, answer) = self.retry_for_stream(stream.stream_id, read_with_origin).await?;
         let (mut answers, epoch) = (vec![answer], self.cluster().get_committee().epoch());
         let result = self
-            .collect_answers(Some(origin), AnswerLength::Long, read, |_, answer| {
+            .collect_answers(Some(origin), AnswerLength::Short, read, |_, answer| {
                 answers.push(answer)
             })
             .await;

@@ -9,10 +9,10 @@ use nuvale_api::proto::RefusalReason;
 use nuvale_client::{
     Client, ClientOptions, EntryIdentity, Envelope, InputCheck, KeyedWriter, MemberId, NodeId,
 };
-use nuvale_types::FormatVersion;
+use nuvale_types::{FormatVersion, Position};
 use tokio::task::unconstrained;
 
-use crate::mock::{Behavior, KEYED_VERSIONS, MockCluster};
+use crate::mock::{Behavior, KEYED_VERSIONS, MockCluster, STREAM};
 
 pub const PAYLOAD: &[u8] = b"payment";
 /// No operation reaches it, however slow the machine is.
@@ -130,4 +130,28 @@ async fn a_bulk_repeat_of_alternating_entries_takes_no_read_per_entry() {
     commit_keys(&mock, 0..2 * REPEAT_COUNT);
     repeat_keys(&open_writer(&mock).await, (0..2 * REPEAT_COUNT).step_by(2)).await;
     assert!(list_read_sequences(&mock).len() < REPEAT_COUNT / 2);
+}
+
+/// The client cannot tell the bytes of other responses from the padding of an answer.
+#[tokio::test]
+async fn a_node_that_keeps_sending_bytes_does_not_stall_the_search_for_a_keyed_head() {
+    let mock = MockCluster::start_with_version(FormatVersion::V3, 4).await;
+    mock.lock_ledger().commit_entries(STREAM, &[Bytes::from(vec![0; 60_000])]);
+    mock.set_behavior(0, Behavior::HidePositionsWithDelay(Vec::new(), LONG_TIMEOUT));
+    let (pinned_node, timeout) = (Some(NodeId(0)), LONG_TIMEOUT);
+    let client =
+        mock.build_client_with(ClientOptions { pinned_node, timeout, ..Default::default() });
+    client.read(Position(0), 1, 0).await.unwrap();
+    let read_continuously = async {
+        loop {
+            client.read(Position(0), 1, 0).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let (writer, envelope) = (client.open_keyed_writer().await.unwrap(), build_envelope(0));
+    let append = tokio::time::timeout(Duration::from_secs(60), writer.append(&envelope, PAYLOAD));
+    tokio::select! {
+        result = append => assert!(!result.expect("the search has stalled").unwrap().is_repeat),
+        never = read_continuously => never,
+    }
 }
