@@ -404,7 +404,8 @@ fn run_faults_after_close(node_count: u16, seed: u64) -> Result<bool, Violation>
 #[test]
 fn no_fault_adds_an_entry_to_a_complete_range_while_the_clocks_are_behind_it() {
     for node_count in [4, 7] {
-        let seeds = (0..8 * rayon::current_num_threads() as u64).into_par_iter();
+        // Few seeds have a recovery, so their number must not fall with that of the cores.
+        let seeds = (0..8 * rayon::current_num_threads().max(32) as u64).into_par_iter();
         let recoveries = seeds.filter(|seed| {
             run_faults_after_close(node_count, *seed)
                 .unwrap_or_else(|violation| panic!("{node_count} nodes, seed {seed}: {violation}"))
