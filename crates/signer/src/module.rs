@@ -2,6 +2,7 @@
 //!
 //! A call into the library can block forever, so each runs on a thread of its own, which nobody joins.
 
+use std::cell::{Cell, RefCell};
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
@@ -14,7 +15,7 @@ use cryptoki::error::{Error, Rv, RvError};
 use cryptoki::slot::{Slot, TokenInfo};
 use cryptoki_sys::{CK_FUNCTION_LIST, CK_RV, CK_SLOT_ID, CK_TOKEN_INFO, CKF_CLOCK_ON_TOKEN};
 use nuvale_api::process_local::ProcessLocal;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use crate::{SIGNATURE_TIMEOUT, SignerError};
 
@@ -52,15 +53,60 @@ pub extern "C" fn stop_token_calls() {
     }
 }
 
+thread_local! {
+    /// Whether this thread holds `call_lock` for reading. A library may fork in a call.
+    static IS_CALL_THREAD: Cell<bool> = const { Cell::new(false) };
+    /// Set while this thread forks. It has no guard if the wait has timed out.
+    static FORK_GUARD: RefCell<Option<Option<RwLockWriteGuard<'static, ()>>>> = const { RefCell::new(None) };
+}
+
+/// Waits up to [`SIGNATURE_TIMEOUT`] for the running calls, because a child would inherit the library's
+/// locks without the threads that hold them.
+extern "C" fn pause_calls_for_fork() {
+    let lock_calls = || get_process_state().call_lock.try_write_for(SIGNATURE_TIMEOUT);
+    if !IS_CALL_THREAD.get() {
+        FORK_GUARD.try_with(|guard| _ = guard.borrow_mut().get_or_insert_with(lock_calls)).ok();
+    }
+}
+
+extern "C" fn resume_calls_in_parent() {
+    FORK_GUARD.try_with(RefCell::take).ok();
+}
+
+/// The child has a `call_lock` of its own, and none of the threads that wait for this one.
+extern "C" fn forget_fork_guard() {
+    std::mem::forget(FORK_GUARD.try_with(RefCell::take));
+}
+
 #[expect(unsafe_code)]
-fn register_exit_handler() {
+fn register_fork_handlers() {
+    // SAFETY: The handlers are plain functions without preconditions.
+    unsafe {
+        libc::pthread_atfork(
+            Some(pause_calls_for_fork),
+            Some(resume_calls_in_parent),
+            Some(forget_fork_guard),
+        )
+    };
+}
+
+/// At an exit and before a fork, handlers run in reverse order. So these precede those that the library has registered.
+#[expect(unsafe_code)]
+fn register_process_handlers() {
+    register_fork_handlers();
     // SAFETY: The handler is a plain function without preconditions.
     unsafe { libc::atexit(stop_token_calls) };
 }
 
 /// Drops `call` without running it once the process is exiting.
 pub(crate) fn spawn_call(call: impl FnOnce() + Send + 'static) -> Result<(), SignerError> {
+    // A fork may precede the end of the library's initialization.
+    static HAS_FORK_HANDLERS: AtomicBool = AtomicBool::new(false);
+    if !HAS_FORK_HANDLERS.swap(true, Ordering::Relaxed) {
+        register_fork_handlers();
+    }
     let run_call = || {
+        IS_CALL_THREAD.set(true);
         let state = get_process_state();
         let _call = state.call_lock.read();
         if !state.is_exiting.load(Ordering::SeqCst) {
@@ -118,8 +164,7 @@ impl Module {
         // PKCS #11 requires a forked child to initialize the library for itself.
         initialization.is_owned = record_loaded_library(address);
         let result = module.initialize_library(&mut initialization);
-        // Exit handlers run in reverse order, so this one precedes those that the library has registered.
-        register_exit_handler();
+        register_process_handlers();
         result.map(|()| module)
     }
 
@@ -190,7 +235,7 @@ impl Module {
 
     /// A library may register further exit handlers when it first signs.
     pub fn record_signature(&self) {
-        self.first_signature.call_once(register_exit_handler);
+        self.first_signature.call_once(register_process_handlers);
     }
 
     /// Unlike [`Pkcs11::get_token_info`], it accepts a token whose clock has no valid time.

@@ -144,6 +144,23 @@ def test_a_forked_child_initializes_the_library(run_program: RunProgram) -> None
     """)
 
 
+def test_a_fork_waits_for_a_running_signature(run_program: RunProgram) -> None:
+    """The module aborts a child that exits with its parent's signature in progress."""
+    run_program("""
+        from concurrent.futures import ThreadPoolExecutor
+        writer, pool = connect().open_stream(), ThreadPoolExecutor()
+        Path("slow").touch()
+        for _ in range(5):
+            count = count_calls("slow")
+            receipt = pool.submit(writer.append, b"entry")
+            wait_for_calls("slow", count + 1)
+            if os.fork() == 0:
+                ctypes.CDLL(None).exit(0)
+            assert os.wait()[1] == 0
+            receipt.result()
+    """)
+
+
 @pytest.mark.parametrize("function", ["sys.exit", "ctypes.CDLL(None).exit"])
 def test_an_exit_waits_for_a_running_signature(run_program: RunProgram, function: str) -> None:
     program = """
