@@ -70,6 +70,8 @@ What remains is two dependent misses of memory, about 450 ns for a single key. I
 
 ## Time
 
+[The running time](key-expiry.md) has replaced the rules of this section.
+
 A day starts at the first block of that day or a later one, and no block is ignored. So a key counts if any block up to its own has a time within the client's period, whatever follows.
 The cost: one block whose time is a year ahead keeps a year of keys, 0.6 GB more each day at the peak.
 
@@ -99,9 +101,6 @@ Deletion leaves an ordinary gap, so no marker of deleted days is needed. It take
 
 ## Open
 
-- The rules on time and on signed losses decide what a node reports as absent, which the model of I1 assumes. They have tests and a review by reading, and no model.
-- A key expires early if no block up to its own has a time of the last 7 days. That takes a new or long stopped ledger, and most clocks going back between the lookup and the commit.
-- While most clocks are days ahead, a client with the right time gets *unknown* for deleted days, and the health does not count them. No node can tell that client from a wrong one.
-- If most nodes' clocks go back by months, they read those months' keys into memory until the correction.
+- The rule on signed losses decides what a node reports as absent, which the model of I1 assumes. It has tests and a review by reading, and no model.
 - The runs of recipients and references still grow by 16.5 B per entry. In the archive, a search by reference would take a request for each of over a thousand runs, and counts would need the archive.
 - No run measured the index under a real load with billions of keys.

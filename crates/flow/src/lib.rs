@@ -39,9 +39,9 @@ pub use router::Router;
 pub use timeouts::{MIN_PROBE_TIMEOUT, SLOW_LATENCY, get_max_transfer_duration};
 pub use writer::{
     Backlog, EntryError, HeadRequest, InadmissibleEntry, KeyAction, KeyAnswer, KeyError, KeyQueue,
-    KeyTally, KeyUse, KeyVerdict, KeyedCommit, LookupKind, ProvedEntry, QueueLimit, QueuedEntry,
-    Response, SaltSource, Sealer, StreamQuery, Transmission, WithdrawalCause, Writer, WriterAction,
-    WriterOptions, get_min_read_size, get_queue_cost,
+    KeyTally, KeyUse, KeyVerdict, KeyedCommit, LookupKind, OriginalAge, ProvedEntry, QueueLimit,
+    QueuedEntry, Response, SaltSource, Sealer, StreamQuery, Transmission, WithdrawalCause, Writer,
+    WriterAction, WriterOptions, get_min_read_size, get_queue_cost,
 };
 
 /// The time since an origin that the driver chooses.

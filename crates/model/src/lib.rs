@@ -23,6 +23,7 @@
 //! [`epoch_spans`] has the model of the epochs that a verifier skips (C12).
 //! [`log_split`] has the model of a split at a signed loss (J7).
 //! [`key_conflicts`] has the model of conflicts by idempotency key (I1 to I3), and [`skip_lists`] that of their check (I4).
+//! [`key_expiry`] has the model of the retention period (I7).
 
 pub mod close_signatures;
 pub mod counter_slots;
@@ -31,6 +32,7 @@ pub mod epoch_spans;
 pub mod format_activation;
 pub mod history_close_state;
 pub mod key_conflicts;
+pub mod key_expiry;
 mod leader_change;
 pub mod log_split;
 mod model;

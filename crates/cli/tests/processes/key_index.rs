@@ -28,36 +28,60 @@ async fn a_member_without_lost_entries_appends_keys_after_a_signed_loss() {
 
 /// The closed time keeps the ledger's time 29 days ahead after the clocks are corrected.
 #[tokio::test]
-async fn keyed_appends_resume_after_wrong_clocks_have_deleted_the_keys_and_closed_a_time() {
+async fn keys_count_while_wrong_clocks_are_ahead_and_after_they_have_closed_a_time() {
     let mut cluster = TestCluster::create(4).await;
     let clock_file = prepare_fault(&mut cluster, "TEST_CLOCK_FILE");
     cluster.start_and_wait().await;
-    let wait_for_key_count = async |expected_count: f64| {
-        for node_id in (0..4).map(NodeId) {
-            wait_until("the runs have the expected keys", async || {
-                cluster.read_metric(node_id, "nuvale_key_index_keys").await == expected_count
-            })
-            .await;
-        }
-    };
     let append_key = async || {
         let append = cluster.invoke_as_member(1, "append --timeout 60s --idempotency-key first -");
         append.with_input("payment").read_json().await[0]["position"].clone()
     };
     assert_eq!(append_key().await, 0);
-    cluster.invoke_as_auditor("export --timeout 60s").read_json().await;
-    wait_for_key_count(1.0).await;
 
     fs::write(&clock_file, "").unwrap();
     let time_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 29 * 86_400_000;
     let cutoff = format!("cutoff {} --timeout 60s", BlockTime::from_timestamp_ms(time_ms));
     cluster.invoke_as_auditor(&cutoff).with_variables(&cluster.node_variables).read_json().await;
     cluster.append_lines(0, "ahead").await;
-    wait_for_key_count(0.0).await;
+    cluster.invoke_as_auditor("export --timeout 60s").read_json().await;
+    // The client's clock is 30 days behind the nodes'.
+    assert_eq!(append_key().await, 0);
+    assert!(commits_key(&cluster, "ahead", "60s").await);
 
     fs::remove_file(&clock_file).unwrap();
     assert_eq!(append_key().await, 0);
     assert!(commits_key(&cluster, "second", "60s").await);
+}
+
+/// The client has the true time. The nodes' clocks are 30 days behind from their first start, until they are corrected.
+#[tokio::test]
+async fn a_key_that_slow_clocks_have_dated_commits_its_entry_once() {
+    let mut cluster = TestCluster::create(4).await;
+    let clock_file = prepare_fault(&mut cluster, "TEST_CLOCK_FILE");
+    let client_clock_file = cluster.resolve_path("client-clock");
+    fs::write(&client_clock_file, "").unwrap();
+    let mut variables = cluster.node_variables.clone();
+    variables.push(("TEST_CLOCK_FILE".into(), Some(client_clock_file.display().to_string())));
+    cluster.start_and_wait().await;
+    let append_key = async |payload: &str| {
+        let append = cluster.invoke_as_member(1, "append --timeout 60s --idempotency-key rent -");
+        append.with_variables(&variables).with_input(payload).run().await
+    };
+    let get_position =
+        async |payload| append_key(payload).await.parse_lines()[0]["position"].clone();
+    assert_eq!(get_position("first").await, 0);
+    // By the ledger's time, the key is new.
+    append_key("second").await.expect_exit_code(1);
+
+    fs::write(&clock_file, "").unwrap();
+    let time_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 29 * 86_400_000;
+    let cutoff = format!("cutoff {} --timeout 60s", BlockTime::from_timestamp_ms(time_ms));
+    cluster.invoke_as_auditor(&cutoff).with_variables(&variables).read_json().await;
+    cluster.append_lines(0, "corrected").await;
+    assert_eq!(get_position("first").await, 0);
+    // The ledger equals one that was stopped for 30 days, after which other bytes may use the key.
+    assert_eq!(get_position("second").await, 2);
+    append_key("first").await.expect_exit_code(1);
 }
 
 /// A file at the index's path holds two nodes in the state that follows a wipe, until the rebuild ends.

@@ -2,8 +2,6 @@
 //!
 //! The epoch need not be current. A submission names it and is otherwise invalid, and a use comes with its entry.
 
-use std::time::UNIX_EPOCH;
-
 use bytes::Bytes;
 use nuvale_api::{encode_hashes, proto};
 use nuvale_flow::limits::{CATCH_UP_WAIT, LOOKUP_RETRY_DELAY};
@@ -176,7 +174,6 @@ impl Client {
                 key_digests: key_digests.clone(),
                 min_size: min_size.max(get_min_read_size(&committee, known_size)),
                 wait_ms: CATCH_UP_WAIT.as_millis() as u32,
-                client_time_ms: UNIX_EPOCH.elapsed().ok().map(|it| it.as_millis() as u64),
             };
             let fetch_answer = |node: Node| async {
                 let node_id = node.id;

@@ -1,22 +1,26 @@
 //! Reads the entries that have committed the keys of repeated requests.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
-use nuvale_flow::KeyUse;
+use nuvale_flow::{KeyUse, OriginalAge};
 use nuvale_types::envelope::{KEYED_STREAM_ID, KeyDigest};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use super::shared::SharedQueue;
-use crate::{CommittedEntry, Error};
+use crate::{Client, CommittedEntry, Error, TimeRange};
 
 /// The entries that one request names. They fit into a frame.
 const MAX_READ_ENTRIES: usize = 160;
 /// A read without a page for this long may need an archive that is out of reach.
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// I7: no key expires sooner.
+const PROMISED_RETENTION: Duration = Duration::from_hours(7 * 24);
+/// I7: from this age on, other bytes may use a key again.
+const MIN_REUSE_AGE: Duration = Duration::from_hours(8 * 24);
 
 /// Performs a `KeyAction::ReadOriginals`. Each read takes one of `permits`.
 pub(super) async fn read_originals(
@@ -94,14 +98,53 @@ async fn read_page(queue: &SharedQueue, uses: &[KeyUse]) -> usize {
                 .map(|key| KeyDigest::compute(queue.member_id, key))
                 == Some(digest)
     };
+    let check_key =
+        |(entry, it): (Option<_>, &KeyUse)| entry.filter(|entry| has_key(entry, it.digest));
+    let entries = Vec::from_iter(entries.into_iter().zip(uses).map(check_key));
+    let clock_times = read_clock_times(&queue.client);
+    let has_age = |entry: &CommittedEntry, time: SystemTime, age| {
+        entry.certificate().get_time().is_some_and(|it| SystemTime::from(it) + age <= time)
+    };
+    let last_reused =
+        entries.iter().zip(uses).rev().find_map(|(entry, KeyUse { request_id, .. })| {
+            let entry = entry.as_ref().filter(|it| has_age(it, clock_times[0], MIN_REUSE_AGE))?;
+            let is_reused =
+                queue.record_progress(|it| it.has_other_bytes(*request_id, &entry.payload))?;
+            is_reused.then_some(entry.position.0)
+        });
+    let expired_size = match last_reused {
+        Some(position) => find_expired_size(&queue.client, clock_times[0], position + 1).await,
+        None => 0,
+    };
+    let get_age = |entry: &CommittedEntry| match entry.position.0 < expired_size {
+        true => OriginalAge::Expired,
+        false if has_age(entry, clock_times[1], PROMISED_RETENTION) => OriginalAge::Old,
+        false => OriginalAge::Recent,
+    };
     let count = entries.len();
     queue.update_queue(&mut || error.clone(), |queue| {
-        for (entry, KeyUse { request_id, digest, .. }) in entries.into_iter().zip(uses) {
-            match entry.filter(|entry| has_key(entry, *digest)) {
-                Some(entry) => queue.handle_original(*request_id, entry.into()),
+        for (entry, KeyUse { request_id, .. }) in entries.into_iter().zip(uses) {
+            match entry.map(|entry| (get_age(&entry), entry)) {
+                Some((age, entry)) => queue.handle_original(*request_id, entry.into(), age),
                 None => queue.handle_read_failure(*request_id),
             }
         }
     });
     count
+}
+
+/// The client's time and the ledger's, in ascending order. Either may be wrong.
+fn read_clock_times(client: &Client) -> [SystemTime; 2] {
+    let ledger_time = client.get_trusted_checkpoint().certificate.and_then(|it| it.get_time());
+    let mut times = [SystemTime::now(), ledger_time.map_or(SystemTime::UNIX_EPOCH, Into::into)];
+    times.sort();
+    times
+}
+
+/// The longest prefix of the first `size` leaves whose block times all precede `time` by [`MIN_REUSE_AGE`], or 0 if
+/// the nodes do not tell. An entry that wrong clocks have dated before an earlier one so counts as long as that.
+async fn find_expired_size(client: &Client, time: SystemTime, size: u64) -> u64 {
+    let times = TimeRange { since: Some(time - MIN_REUSE_AGE), until: None };
+    let ranges = Box::pin(client.search_positions(times, Some(size))).await;
+    ranges.map_or(0, |ranges| ranges.first().map_or(size, |range| range.start))
 }

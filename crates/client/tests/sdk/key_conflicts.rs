@@ -228,6 +228,8 @@ async fn an_idle_writer_of_version_2_follows_the_activation() {
 #[tokio::test]
 async fn a_committed_key_gets_its_receipt_without_a_quorum() {
     let mock = start_mock(4).await;
+    // The repeat of an entry of 1970 would need a quorum (I7).
+    mock.lock_ledger().commit_recent_block();
     commit_keys(&mock, 0..1);
     mock.close_genesis_listeners(2..4).await;
     repeat_keys(&open_writer(&mock).await, 0..1).await;

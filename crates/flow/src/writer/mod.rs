@@ -30,7 +30,7 @@ pub use self::entry::{
 };
 pub use self::key_queue::{
     KeyAction, KeyAnswer, KeyError, KeyQueue, KeyTally, KeyUse, KeyVerdict, KeyedCommit,
-    LookupKind, get_min_read_size,
+    LookupKind, OriginalAge, get_min_read_size,
 };
 pub use self::keyed_streams::HeadRequest;
 use self::keyed_streams::StreamChoice;

@@ -1,6 +1,6 @@
 //! The lookups of idempotency keys: `LookUpKeys` (I1), and `FindKeys` for format version 2.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use nuvale_api::{encode_hashes, proto};
 use nuvale_storage::{KeyOutcome, LedgerReader, StorageError};
@@ -16,47 +16,6 @@ use super::read::get_visible_start;
 const MAX_APPEND_LOOKUP_KEYS: usize = 1024;
 /// What a response takes per key.
 const KEY_MATCH_BYTES: usize = 16;
-/// A key counts for one day longer than is promised.
-const MAX_CLIENT_CLOCK_LEAD_MS: u64 = 24 * 3600 * 1000;
-
-/// Why the node must not report a key as absent. A used key gets no new block, so it can always be reported.
-#[derive(Clone, Copy, PartialEq)]
-enum ClockError {
-    ClientAhead,
-    NoMedian,
-}
-
-impl From<ClockError> for Status {
-    fn from(error: ClockError) -> Self {
-        Self::unavailable(match error {
-            ClockError::ClientAhead => {
-                "the client's clock is over a day ahead of the nodes', so idempotency keys could \
-                 expire early: correct the wrong clocks"
-            }
-            ClockError::NoMedian => {
-                "the client's clock is over a day ahead of the last block, and the node knows too \
-                 few of its peers' clocks to date an idempotency key"
-            }
-        })
-    }
-}
-
-/// A key's age counts from its block's time. If that is too early, the key expires once the nodes' clocks are
-/// corrected, and only a client's clock can show that beforehand. The node's own clock does not count, because
-/// blocks get the median's time.
-fn check_client_time(call: &Call, client_time_ms: Option<u64>) -> Result<(), ClockError> {
-    let served = &call.served;
-    let min_time_ms = client_time_ms.unwrap_or(0).saturating_sub(MAX_CLIENT_CLOCK_LEAD_MS);
-    if served.ledger.get_certificate().map_or(0, |it| it.header.timestamp_ms) >= min_time_ms {
-        return Ok(());
-    }
-    let wall_time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
-    match served.status.get_status().find_median_time_ms(served.membership.node_id, wall_time_ms) {
-        Some(median_time_ms) if median_time_ms >= min_time_ms => Ok(()),
-        Some(_) => Err(ClockError::ClientAhead),
-        None => Err(ClockError::NoMedian),
-    }
-}
 
 fn decode_keys(call: &Call, key_digests: &[u8]) -> Result<(MemberId, Vec<KeyDigest>), Status> {
     let ClientRole::Member(member_id) = call.role else {
@@ -87,9 +46,8 @@ pub async fn look_up_keys(
     call: Call,
     request: proto::LookUpKeysRequest,
 ) -> Result<proto::LookUpKeysResponse, Status> {
-    let proto::LookUpKeysRequest { min_size, wait_ms, client_time_ms, .. } = request;
+    let proto::LookUpKeysRequest { min_size, wait_ms, .. } = request;
     let (member_id, digests) = decode_keys(&call, &request.key_digests)?;
-    let clock_error = check_client_time(&call, client_time_ms).err();
     if call.served.committed_size.get_size() < min_size {
         call.wait_for_size(proto::Freshness { min_size, wait_ms, ..Default::default() }).await?;
     }
@@ -102,29 +60,19 @@ pub async fn look_up_keys(
             return Ok(proto::LookUpKeysResponse { other_epoch, ..Default::default() });
         }
         let mut response = proto::LookUpKeysResponse { size, ..Default::default() };
-        let outcomes = reader.look_up_keys(member_id, &digests, 0..size, client_time_ms)?;
+        let outcomes = reader.look_up_keys(member_id, &digests, 0..size)?;
         for (key_index, outcome) in (0..).zip(outcomes) {
             match outcome {
-                KeyOutcome::Absent if clock_error.is_none() => {}
+                KeyOutcome::Absent => {}
                 KeyOutcome::Used(Position(position)) => {
                     response.last_uses.push(proto::KeyUse { key_index, position });
                 }
-                KeyOutcome::Absent | KeyOutcome::Unknown => {
-                    response.unknown_key_indexes.push(key_index)
-                }
+                KeyOutcome::Unknown => response.unknown_key_indexes.push(key_index),
             }
         }
         Ok(response)
     };
-    let response = run_lookup(&call, key_count, read).await?;
-    // Only a refusal names the cause. An outage must not hide the used keys of a mixed lookup.
-    if let Some(error) = clock_error
-        && !response.unknown_key_indexes.is_empty()
-        && (error == ClockError::ClientAhead || response.last_uses.is_empty())
-    {
-        return Err(error.into());
-    }
-    Ok(response)
+    run_lookup(&call, key_count, read).await
 }
 
 /// Returns the head, and a size of the ledger that includes it.
@@ -154,13 +102,12 @@ pub async fn find_keys(
     request: proto::FindKeysRequest,
 ) -> Result<proto::FindKeysResponse, Status> {
     let (member_id, digests) = decode_keys(&call, &request.key_digests)?;
-    let clock_error = check_client_time(&call, request.client_time_ms).err();
     let (stream, length) =
         (StreamKey { member_id, stream_id: KEYED_STREAM_ID }, request.min_length);
     let wait = get_wait(proto::Freshness { wait_ms: request.wait_ms, ..Default::default() });
     let (newest_head, size) = wait_for_stream_length(&call, stream, length, wait).await;
     let (Position(start), key_count) = (get_visible_start(&call), digests.len());
-    let (is_exact, client_time_ms) = (request.is_length_exact, request.client_time_ms);
+    let is_exact = request.is_length_exact;
     let turn_request_id =
         call.served.turn_requests.update_member(member_id, request.turn_request_id);
     let read = move |reader: LedgerReader<'_>| {
@@ -168,8 +115,7 @@ pub async fn find_keys(
             true => read_earlier_head(reader, stream, length, size)?,
             false => newest_head,
         };
-        let sequences =
-            reader.find_keys(member_id, &digests, start.min(size)..size, client_time_ms)?;
+        let sequences = reader.find_keys(member_id, &digests, start.min(size)..size)?;
         let matches = (0..).zip(sequences).filter_map(|(key_index, sequence)| {
             Some(proto::KeyMatch {
                 key_index,
@@ -183,11 +129,7 @@ pub async fn find_keys(
         });
         Ok(proto::FindKeysResponse { head, matches: matches.collect(), turn_request_id })
     };
-    let response = run_lookup(&call, key_count, read).await?;
-    match clock_error {
-        Some(error) if response.matches.len() < key_count => Err(error.into()),
-        _ => Ok(response),
-    }
+    run_lookup(&call, key_count, read).await
 }
 
 /// The head that `stream` had at `length` entries, which are among the first `size` leaves.

@@ -127,7 +127,6 @@ impl Sampler {
         let clock_offset_ms = status.clock_offsets_ms.get(&view.node_id).copied();
         let wall_time_ms = now.as_millis() as i64 + sources.clock.measure_wall_offset_ms();
         let median_ms = status.find_median_time_ms(view.node_id, wall_time_ms);
-        sources.ledger.set_median_time(median_ms);
         let storage = sources.ledger.get_status();
         let measure_block_time_offset = |median_ms| {
             Duration::from_millis(

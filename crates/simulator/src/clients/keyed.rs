@@ -10,7 +10,7 @@ use bytes::Bytes;
 use nuvale_consensus::Timestamp;
 use nuvale_flow::{
     ClusterHealth, HeadRequest, KeyAction, KeyAnswer, KeyError, KeyQueue, KeyTally, KeyUse,
-    KeyedCommit, LookupKind, Router, Writer, get_min_read_size,
+    KeyedCommit, LookupKind, OriginalAge, Router, Writer, get_min_read_size,
 };
 use nuvale_types::envelope::KeyDigest;
 use nuvale_types::fixtures::encode_keyed_entry;
@@ -266,7 +266,7 @@ impl Simulation {
                 let entry = self.environment.checker.find_keyed_entry(&digest);
                 let queue = &mut self.get_keyed_state(id).queue;
                 match entry.filter(|entry| entry.position == position) {
-                    Some(entry) => queue.handle_original(request_id, entry),
+                    Some(entry) => queue.handle_original(request_id, entry, OriginalAge::Recent),
                     None => queue.handle_read_failure(request_id),
                 }
             }

@@ -99,7 +99,7 @@ fn check_searches(ledger: &Ledger, history: &History) -> Result<(), StorageError
         let last_sequences: HashMap<_, _> =
             own_entries.map(|(digest, it)| (digest, it.1.sequence)).collect();
         let expected = Vec::from_iter(digests.iter().map(|it| last_sequences.get(it).copied()));
-        assert_eq!(ledger.get_reader().find_keys(member_id, &digests, 0..size, None)?, expected);
+        assert_eq!(ledger.get_reader().find_keys(member_id, &digests, 0..size)?, expected);
     }
     Ok(())
 }
@@ -233,24 +233,6 @@ fn envelopes_count_from_the_activation() {
     wait_until_searchable(&open_node(), &history);
 }
 
-#[test]
-fn a_key_counts_for_over_seven_days_and_then_expires() {
-    let (directory, mut history) = (tempfile::tempdir().unwrap(), History::with_blocks(0));
-    let mut node = TestNode::open(directory.path(), build_options());
-    for (seed, time_ms) in
-        [(0, 101 * DAY_MS - 1), (3, 101 * DAY_MS), (1, 109 * DAY_MS), (2, 109 * DAY_MS)]
-    {
-        history.builder.timestamp_ms = time_ms;
-        add_enveloped_blocks(&mut history, seed..seed + 1);
-    }
-    node.commit(&history.commits);
-    let digests = ["0/1", "3/1"].map(|key| KeyDigest::compute(MemberId(0), key));
-    let find_keys =
-        || node.storage.ledger.get_reader().find_keys(MemberId(0), &digests, 0..80, None);
-    wait_until("the node answers", || find_keys().is_ok());
-    assert_eq!(find_keys().unwrap(), [None, Some(21)]);
-}
-
 pub fn add_keyed_entries(history: &mut History, member_id: u32, key: &str, count: usize) {
     let envelope = Envelope {
         idempotency_key: Some(key.into()),
@@ -263,15 +245,10 @@ pub fn add_keyed_entries(history: &mut History, member_id: u32, key: &str, count
 }
 
 /// Of member 0.
-fn find_key(
-    node: &TestNode,
-    key: &str,
-    client_day: Option<u64>,
-) -> Result<Option<u64>, StorageError> {
-    let (digests, time_ms) =
-        ([KeyDigest::compute(MemberId(0), key)], client_day.map(|it| it * DAY_MS));
-    let reader = node.storage.ledger.get_reader();
-    Ok(reader.find_keys(MemberId(0), &digests, 0..node.get_size(), time_ms)?[0])
+fn find_key(node: &TestNode, key: &str) -> Result<Option<u64>, StorageError> {
+    let (digests, reader) =
+        ([KeyDigest::compute(MemberId(0), key)], node.storage.ledger.get_reader());
+    Ok(reader.find_keys(MemberId(0), &digests, 0..node.get_size())?[0])
 }
 
 /// Member 0 appends each key on its day.
@@ -282,42 +259,6 @@ pub fn build_dated_keys(keys: &[(&str, u64)]) -> History {
         add_keyed_entries(&mut history, 0, key, 1);
     }
     history
-}
-
-#[test]
-fn the_first_answer_after_a_start_has_no_expired_use_of_a_key() {
-    let history = build_dated_keys(&[("rent", 100), ("fee", 100), ("rent", 112), ("other", 112)]);
-    let directory = tempfile::tempdir().unwrap();
-    let mut node = TestNode::open(directory.path(), build_options());
-    node.commit(&history.commits);
-    for removes_times in [false, true] {
-        drop(node);
-        if removes_times {
-            fs::remove_file(directory.path().join("index/times")).unwrap();
-        }
-        node = TestNode::open(directory.path(), build_options());
-        for (key, expected) in [("rent", Some(2)), ("fee", None)] {
-            wait_until("the node answers", || {
-                find_key(&node, key, None).map(|found| assert_eq!(found, expected)).is_ok()
-            });
-        }
-    }
-}
-
-#[test]
-fn a_key_expires_only_by_both_the_ledgers_and_the_clients_time() {
-    let keys = [("old", 80), ("order", 100), ("other", 110), ("other", 110)];
-    let (directory, history) = (tempfile::tempdir().unwrap(), build_dated_keys(&keys));
-    let mut node = TestNode::open(directory.path(), build_options());
-    node.commit(&history.commits);
-    wait_until("the ledger's time expires the key", || {
-        find_key(&node, "order", None).is_ok_and(|found| found.is_none())
-    });
-    for (key, client_day, expected) in
-        [("order", 100, Some(1)), ("old", 100, None), ("order", 110, None), ("other", 200, Some(3))]
-    {
-        assert_eq!(find_key(&node, key, Some(client_day)).unwrap(), expected, "{key} {client_day}");
-    }
 }
 
 /// The first 46 bits of its digest for member 1 are those of [`BLOCKED_KEY`] for member 0.
@@ -338,7 +279,7 @@ fn a_search_reads_no_entry_of_another_member() {
         || TestNode::open_with_genesis(directory.path(), genesis.clone(), build_options());
     let mut node = open_node();
     node.commit(&history.commits);
-    assert_eq!(find_key(&node, BLOCKED_KEY, None).unwrap(), None);
+    assert_eq!(find_key(&node, BLOCKED_KEY).unwrap(), None);
 
     // The restart moves the postings to a run, and the entries out of memory.
     drop(node);
@@ -358,7 +299,7 @@ fn a_search_reads_no_entry_of_another_member() {
         &vec![0; fs::metadata(&segment_path).unwrap().len() as usize],
     );
     assert_eq!(count_entries().unwrap(), 0);
-    assert_eq!(find_key(&node, BLOCKED_KEY, None).unwrap(), None);
+    assert_eq!(find_key(&node, BLOCKED_KEY).unwrap(), None);
 }
 
 fn build_format_2_genesis() -> Committee {

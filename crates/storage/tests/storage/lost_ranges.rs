@@ -428,7 +428,7 @@ fn a_signed_loss_makes_only_the_keys_of_its_members_unknown() {
         wait_for_outcome(&node, member_id, key, expected);
     }
     for key in ["early", "lost", "new"] {
-        assert_eq!(look_up_key(&node, 0, key, None), KeyOutcome::Unknown, "{key}");
+        assert_eq!(look_up_key(&node, 0, key), KeyOutcome::Unknown, "{key}");
     }
     assert_eq!(node.storage.ledger.get_status().unindexed_entry_count, 0);
 }

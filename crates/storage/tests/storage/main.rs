@@ -17,6 +17,7 @@ mod full_disk;
 mod harness;
 mod join;
 mod key_index;
+mod key_retention;
 mod key_window;
 mod known_damage;
 mod log_gaps;

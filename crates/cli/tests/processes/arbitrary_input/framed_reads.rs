@@ -1,7 +1,6 @@
 //! The protocol for framed reads, spoken without the SDK.
 
 use std::cell::Cell;
-use std::time::UNIX_EPOCH;
 
 use futures::future::join_all;
 use futures::{SinkExt, StreamExt};
@@ -14,13 +13,12 @@ use nuvale_api::proto::{
     LookUpKeysResponse, ReadRequest,
 };
 use nuvale_types::envelope::KeyDigest;
-use nuvale_types::{Committee, Digest, MemberId, NodeId};
+use nuvale_types::{Committee, Digest, MemberId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::codec::Framed;
 
 use super::{assert_nodes_serve, connect_tls};
-use crate::support::{TestCluster, generate_lines, wait_until};
-use crate::system_faults::prepare_fault;
+use crate::support::{TestCluster, generate_lines};
 
 const CANCELLED: i32 = 1;
 
@@ -118,7 +116,6 @@ fn build_lookup(cluster: &TestCluster, key_digests: Vec<u8>) -> LookUpKeysReques
         key_digests: key_digests.into(),
         min_size: 1,
         wait_ms: 10_000,
-        client_time_ms: None,
     }
 }
 
@@ -131,7 +128,7 @@ async fn the_key_lookups_of_one_member_do_not_starve_another() {
 }
 
 #[tokio::test]
-async fn a_key_lookup_needs_the_current_epoch_and_a_clock_that_is_not_days_ahead() {
+async fn a_key_lookup_needs_the_current_epoch() {
     let cluster = TestCluster::start(4).await;
     let append = cluster.invoke_as_member(0, "append --idempotency-key used -");
     append.with_input("payment").run().await.expect_exit_code(0);
@@ -143,72 +140,12 @@ async fn a_key_lookup_needs_the_current_epoch_and_a_clock_that_is_not_days_ahead
         frames.send(FramedReadRequest { request_id: 1, query }).await.unwrap();
         frames.next().await.unwrap().unwrap().into_result()
     };
-    let add_hours = |hour_count: u64| LookUpKeysRequest {
-        client_time_ms: Some(
-            UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + hour_count * 3_600_000,
-        ),
-        ..lookup.clone()
-    };
     let last_uses = vec![KeyUse { key_index: 1, position: 0 }];
     let expected = LookUpKeysResponse { size: 1, last_uses, ..Default::default() };
-    assert_eq!(send_lookup(add_hours(23)).await.unwrap(), Answer::LookUpKeys(expected));
-    let status = send_lookup(add_hours(25)).await.unwrap_err();
-    assert!(status.message().contains("over a day ahead"), "{status}");
+    assert_eq!(send_lookup(lookup.clone()).await.unwrap(), Answer::LookUpKeys(expected));
     let outdated = LookUpKeysRequest { genesis_digest: vec![0; 32].into(), ..lookup.clone() };
     let expected = LookUpKeysResponse { other_epoch: Some(0), ..Default::default() };
     assert_eq!(send_lookup(outdated).await.unwrap(), Answer::LookUpKeys(expected));
-}
-
-/// The client's time is that of an outage of 25 hours.
-#[tokio::test]
-async fn a_node_without_a_median_of_the_clocks_reports_used_keys_and_no_absent_key() {
-    let mut cluster = TestCluster::start(4).await;
-    let append = cluster.invoke_as_member(0, "append --timeout 60s --idempotency-key used -");
-    append.with_input("payment").run().await.expect_exit_code(0);
-    let mut frames = open_connection(&cluster, MemberId(0)).await;
-    let template = build_lookup(&cluster, Vec::new());
-    let mut send_lookup = async |keys: &[&str], hour_count: u64| {
-        let digests = keys.iter().flat_map(|key| KeyDigest::compute(MemberId(0), key).0);
-        let time_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + hour_count * 3_600_000;
-        let query = Some(Query::LookUpKeys(LookUpKeysRequest {
-            key_digests: digests.collect(),
-            client_time_ms: Some(time_ms),
-            ..template.clone()
-        }));
-        frames.send(FramedReadRequest { request_id: 1, query }).await.unwrap();
-        frames.next().await.unwrap().unwrap().into_result()
-    };
-    let last_uses = vec![KeyUse { key_index: 0, position: 0 }];
-    let used = LookUpKeysResponse { size: 1, last_uses, ..Default::default() };
-    wait_until("node 0 has committed the key", async || {
-        send_lookup(&["used"], 0).await.is_ok_and(|it| it == Answer::LookUpKeys(used.clone()))
-    })
-    .await;
-    cluster.stop_nodes(&[1, 2, 3].map(NodeId)).await.unwrap();
-    wait_until("node 0 has no median", async || {
-        send_lookup(&["new"], 25).await.unwrap_err().message().contains("too few")
-    })
-    .await;
-    assert_eq!(send_lookup(&["used"], 25).await.unwrap(), Answer::LookUpKeys(used.clone()));
-    let expected = LookUpKeysResponse { unknown_key_indexes: vec![1], ..used };
-    assert_eq!(send_lookup(&["used", "new"], 25).await.unwrap(), Answer::LookUpKeys(expected));
-}
-
-/// The client and node 0 are 30 days ahead of the other nodes, whose time a key's block would get.
-#[tokio::test]
-async fn a_key_lookup_compares_the_clients_clock_with_the_median_and_not_the_nodes_own() {
-    let mut cluster = TestCluster::start(4).await;
-    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
-    std::fs::write(prepare_fault(&mut cluster, "TEST_CLOCK_FILE"), "").unwrap();
-    cluster.start_and_wait().await;
-    let time_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 30 * 86_400_000;
-    let lookup = build_lookup(&cluster, KeyDigest::compute(MemberId(0), "new").0.to_vec());
-    let lookup = LookUpKeysRequest { client_time_ms: Some(time_ms), min_size: 0, ..lookup };
-    let mut frames = open_connection(&cluster, MemberId(0)).await;
-    let query = Some(Query::LookUpKeys(lookup));
-    frames.send(FramedReadRequest { request_id: 1, query }).await.unwrap();
-    let status = frames.next().await.unwrap().unwrap().into_result().unwrap_err();
-    assert!(status.message().contains("over a day ahead"), "{status}");
 }
 
 /// It counts the busy member's responses during each `query` of another, so it does not depend on the machine's speed.

@@ -153,7 +153,6 @@ impl Node {
             is_length_exact: matches!(length, LookupLength::Exactly(_)),
             wait_ms: CATCH_UP_WAIT.as_millis() as u32,
             turn_request_id: None,
-            client_time_ms: std::time::UNIX_EPOCH.elapsed().ok().map(|it| it.as_millis() as u64),
         };
         let response = self.send_find_keys(request).await?;
         turn_request_ids.lock().extend(response.turn_request_id);

@@ -46,6 +46,16 @@ pub struct KeyUse {
     pub position: Position,
 }
 
+/// I7: how long ago the entry of a [`KeyUse`] was committed, by the calendar.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OriginalAge {
+    Recent,
+    /// The key may have expired on other nodes, and have a later use.
+    Old,
+    /// Other bytes may use the key again. Equal bytes are still a repeat.
+    Expired,
+}
+
 pub enum KeyAction {
     /// Call [`KeyQueue::handle_answer`] until it returns true, or else [`KeyQueue::handle_lookup_end`].
     LookUp { lookup_id: u64, kind: LookupKind, digests: Vec<KeyDigest> },
@@ -94,6 +104,10 @@ struct Request<Recipient> {
     conflict_count: u32,
     /// Of a verified entry with the key and other bytes.
     conflicting_position: Option<Position>,
+    /// Of such an entry that is [`OriginalAge::Expired`].
+    expired_position: Option<Position>,
+    /// Whether a verified entry has the key and the request's bytes.
+    is_key_used: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -114,7 +128,8 @@ enum Stage {
 
 impl<Recipient> Request<Recipient> {
     fn get_failure(&self) -> KeyError {
-        let is_unsent = matches!(self.stage, Stage::Following | Stage::LookingUp);
+        let is_unsent =
+            matches!(self.stage, Stage::Following | Stage::LookingUp) && !self.is_key_used;
         match is_unsent && self.leaf_hashes.is_empty() && self.conflicting_position.is_none() {
             true => KeyError::NotSent,
             false => KeyError::Unknown,
@@ -206,6 +221,8 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
             signed_size: 0,
             conflict_count: 0,
             conflicting_position: None,
+            expired_position: None,
+            is_key_used: false,
         };
         self.requests.insert(self.request_count, request);
     }
@@ -261,10 +278,23 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
     }
 
     /// `entry` is verified, and has the key and the position of the request's [`KeyUse`].
-    pub fn handle_original(&mut self, request_id: u64, entry: ProvedEntry<Proof>) {
+    pub fn handle_original(
+        &mut self,
+        request_id: u64,
+        entry: ProvedEntry<Proof>,
+        age: OriginalAge,
+    ) {
         let Some(request) = self.requests.get_mut(&request_id) else { return };
         let Stage::Reading { is_confirmed } = request.stage else { return };
-        let outcome = if entry.payload == request.stored {
+        let is_equal = entry.payload == request.stored;
+        let outcome = if !is_equal && age == OriginalAge::Expired {
+            (request.stage, request.expired_position) = (Stage::LookingUp, Some(entry.position));
+            return self.rounds.unconfirmed.push(request_id);
+        } else if is_equal && age != OriginalAge::Recent && !is_confirmed {
+            // The nodes that have answered may lack a later use with the same bytes.
+            (request.stage, request.is_key_used) = (Stage::LookingUp, true);
+            return self.rounds.unconfirmed.push(request_id);
+        } else if is_equal {
             Ok(KeyedCommit { is_repeat: !request.leaf_hashes.contains(&entry.leaf_hash), entry })
         } else if is_confirmed {
             Err(request.decide_conflict(entry.position))
@@ -275,6 +305,11 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
             return self.rounds.unconfirmed.push(request_id);
         };
         self.end_request(request_id, outcome);
+    }
+
+    /// Whether the request has other bytes than `stored`.
+    pub fn has_other_bytes(&self, request_id: u64, stored: &[u8]) -> bool {
+        self.requests.get(&request_id).is_some_and(|it| it.stored != stored)
     }
 
     /// Whether the request still waits for the entry of its [`KeyUse`].

@@ -47,7 +47,7 @@ impl Ledger {
         // No run may follow the frozen memtable.
         gaps.retain(|gap| tables.frozen.as_ref().is_none_or(|it| gap.end <= it.positions.start));
         drop(tables);
-        self.get_retention_starts().into_iter().find_map(|it| self.select_readable_gap(&gaps, it))
+        self.select_readable_gap(&gaps, self.get_retention_start())
     }
 
     /// J6: finds the members that may have a key in each signed loss. The others' lookups ignore that gap.
@@ -55,7 +55,7 @@ impl Ledger {
         if self.get_lost_ranges().get_blocks().is_empty() {
             return Ok(());
         }
-        let [_, start] = self.get_retention_starts();
+        let start = self.get_retention_start();
         let mut losses = self.get_holdings().list_positions(Holding::AcceptedLoss);
         losses.retain(|positions| positions.end > start);
         if self.keys.tables.read().lost_keys.iter().map(|it| &it.positions).eq(&losses) {

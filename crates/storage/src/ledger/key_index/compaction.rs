@@ -144,8 +144,10 @@ impl Compaction {
 
     /// Their positions become gaps.
     fn remove_runs(&mut self, ledger: &Ledger) -> Result<(), Interruption> {
-        let end = ledger.get_deletion_end();
         let mut runs = ledger.keys.tables.read().runs.clone();
+        // The last run tells the next start which keys have expired, so it stays, and no later position is deleted.
+        let get_end = |run: &Arc<Run>| run.header.retention.start.min(run.file.positions.start);
+        let end = runs.last().map_or(0, get_end);
         runs.retain(|run| run.file.is_damaged() || run.file.positions.end <= end);
         for run in runs {
             match run.file.is_damaged() {
@@ -177,7 +179,8 @@ fn select_merge_inputs(ledger: &Ledger) -> Option<Vec<Arc<Run>>> {
     let runs = ledger.keys.tables.read().runs.clone();
     // A crash may lose the last commits, and with them the last run. That must not be a long one.
     let (last_run, runs) = runs.split_last()?;
-    let find_day = |run: &Run| ledger.keys.find_day(run.file.positions.end - 1);
+    let retention = ledger.keys.retention.read().clone();
+    let find_day = |run: &Run| retention.find_day(run.file.positions.end - 1);
     let mut sequences = runs.chunk_by(|left, right| {
         left.file.positions.end == right.file.positions.start
             && left.header.record_count.max(right.header.record_count) < FINAL_RECORD_COUNT

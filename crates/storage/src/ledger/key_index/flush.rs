@@ -19,8 +19,8 @@ impl Ledger {
         for run in runs.extract_if(.., |run| run.header.seed != seed) {
             crate::file::remove_file(&run.file.path)?;
         }
-        let day_starts = runs.last().into_iter().flat_map(|run| &run.header.day_starts);
-        self.keys.day_starts.write().extend(day_starts.copied());
+        *self.keys.retention.write() =
+            runs.last().map(|run| run.header.retention.clone()).unwrap_or_default();
         let mut tables = self.keys.tables.write();
         (tables.seed, tables.runs) = (Some(seed), runs);
         tables.update_gaps();

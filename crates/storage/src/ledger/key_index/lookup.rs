@@ -22,7 +22,7 @@ pub enum KeyOutcome {
 impl Ledger {
     /// See [`crate::StorageStatus::unindexed_entry_count`].
     pub(in crate::ledger) fn count_unindexed_entries(&self) -> u64 {
-        let [start, _] = self.get_retention_starts();
+        let start = self.get_retention_start();
         let gaps =
             subtract_ranges(&self.keys.tables.read().gaps, std::slice::from_ref(&(0..start)));
         if gaps.is_empty() || self.list_keyed_streams().is_empty() {
@@ -42,18 +42,10 @@ impl LedgerReader<'_> {
         member_id: MemberId,
         digests: &[KeyDigest],
         positions: Range<u64>,
-        client_time_ms: Option<u64>,
     ) -> Result<Vec<KeyOutcome>, StorageError> {
         check_positions(positions.clone(), self.ledger.index.read().size())?;
-        let (index, first_day) = (&self.ledger.keys, self.ledger.get_first_key_day(client_time_ms));
-        // While the day's start is unknown, a key that a longer range lacks is absent too.
-        let day_start = match self.without_archive().find_day_start(first_day) {
-            Err(StorageError::Interrupted) => return Err(StorageError::Interrupted),
-            result => result.ok(),
-        };
-        let start = day_start.unwrap_or_else(|| index.get_lower_bound(first_day));
-        let envelope_start = index.backlog.get_format().find_start().map_or(u64::MAX, |it| it.0);
-        let start = start.max(positions.start).max(envelope_start).min(positions.end);
+        let index = &self.ledger.keys;
+        let start = self.ledger.get_retention_start().max(positions.start).min(positions.end);
         let result =
             index.search_keys(member_id, digests, &(start..positions.end), self.may_read_disk)?;
         let decide_outcome = |digest: KeyDigest, last: Result<Option<u64>, ()>| {
@@ -63,16 +55,8 @@ impl LedgerReader<'_> {
                     last = self.find_legacy_key(member_id, digest, gap.clone())?.or(last);
                 }
             }
-            Ok(match last.filter(|position| *position >= start) {
-                Some(position)
-                    if day_start.is_some()
-                        || position >= positions.end
-                        || self.is_retained(position, first_day)? =>
-                {
-                    KeyOutcome::Used(Position(position))
-                }
-                _ => KeyOutcome::Absent,
-            })
+            let last = last.filter(|position| *position >= start);
+            Ok(last.map_or(KeyOutcome::Absent, |position| KeyOutcome::Used(Position(position))))
         };
         let mut outcomes = Vec::with_capacity(digests.len());
         for (digest, last) in digests.iter().zip(&result.last_positions) {
@@ -90,10 +74,9 @@ impl LedgerReader<'_> {
         member_id: MemberId,
         digests: &[KeyDigest],
         positions: Range<u64>,
-        client_time_ms: Option<u64>,
     ) -> Result<Vec<KeyOutcome>, StorageError> {
         let end = Position(positions.end);
-        let mut outcomes = self.find_last_uses(member_id, digests, positions, client_time_ms)?;
+        let mut outcomes = self.find_last_uses(member_id, digests, positions)?;
         for outcome in &mut outcomes {
             // That use has replaced any earlier one in the index.
             if matches!(*outcome, KeyOutcome::Used(position) if position >= end) {
@@ -110,7 +93,6 @@ impl LedgerReader<'_> {
         member_id: MemberId,
         digests: &[KeyDigest],
         positions: Range<u64>,
-        client_time_ms: Option<u64>,
     ) -> Result<Vec<Option<u64>>, StorageError> {
         let end = positions.end;
         let find_position = |outcome| match outcome {
@@ -118,7 +100,7 @@ impl LedgerReader<'_> {
             KeyOutcome::Used(Position(position)) => Ok(Some(position).filter(|it| *it < end)),
             KeyOutcome::Unknown => Err(StorageError::IncompleteKeyIndex),
         };
-        let outcomes = self.find_last_uses(member_id, digests, positions, client_time_ms)?;
+        let outcomes = self.find_last_uses(member_id, digests, positions)?;
         let uses: Vec<_> = outcomes.into_iter().map(find_position).collect::<Result<_, _>>()?;
         let mut positions = Vec::from_iter(uses.iter().flatten().copied());
         positions.sort_unstable();

@@ -82,7 +82,8 @@ pub(super) fn start_key_workers(
         }),
         ("key-retention", |ledger, stop, _| {
             repeat_step(ledger, stop, || {
-                let result = ledger.update_day_starts();
+                let is_loaded = ledger.keys.tables.read().seed.is_some();
+                let result = if is_loaded { ledger.update_retention() } else { Ok(()) };
                 ledger.update_lost_keys()?;
                 match result {
                     Ok(()) | Err(StorageError::IncompleteTimeIndex) => Ok(false),

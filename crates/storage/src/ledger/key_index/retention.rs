@@ -1,121 +1,142 @@
-//! Decides which keys have expired. The keys that count on a day are those from one position on.
+//! I7: decides which keys have expired. Those that count are the keys from one position on.
+//!
+//! A key's age is the ledger's *running time* since its block: the sum of the differences between consecutive block
+//! times, without the large ones. The ledger does not show whether such a difference is an outage or a clock's jump.
 
-use std::time::UNIX_EPOCH;
+use borsh::{BorshDeserialize, BorshSerialize};
+use nuvale_types::Epoch;
 
-use super::state::KeyIndex;
 use crate::StorageError;
 use crate::ledger::{Ledger, LedgerReader};
 
-const DAY_MS: u64 = 24 * 3600 * 1000;
-/// A key counts for this many days after the UTC day of its entry's block time: one more than is promised.
-const KEY_RETENTION_DAYS: u64 = 8;
-/// A node stores keys for this many days longer, for the clients whose clocks are behind its own.
-const SPARE_DAY_COUNT: u64 = 1;
-/// A run's header has the starts of this many days. Those of a wrong time may displace ten.
-const MAX_SAVED_DAY_COUNT: usize = 32;
+const DAY_MS: i64 = 24 * 3600 * 1000;
+/// One day more than is promised, for clocks that gain time.
+const KEY_RETENTION_MS: i64 = 8 * DAY_MS;
+/// A larger difference between consecutive block times counts as zero. An idle ledger commits every minute (B6).
+const MAX_COUNTED_INTERVAL_MS: u64 = 10 * 60 * 1000;
 
-impl KeyIndex {
-    /// No later than the start of `day`.
-    pub(super) fn get_lower_bound(&self, day: u64) -> u64 {
-        self.day_starts.read().range(..=day).next_back().map_or(0, |(_, start)| *start)
+/// A block with a final time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Sample {
+    block: (Epoch, u64),
+    /// The ledger's size after the block.
+    size: u64,
+    time_ms: u64,
+    /// The running time from the block to a later one, which is the same for all samples of a list.
+    age_ms: i64,
+}
+
+impl Sample {
+    /// The age of an earlier block with `time_ms`, if no uncounted interval can lie strictly between them.
+    fn compute_earlier_age_ms(&self, time_ms: u64) -> i64 {
+        match self.time_ms.abs_diff(time_ms) <= MAX_COUNTED_INTERVAL_MS {
+            true => self.age_ms + self.time_ms.wrapping_sub(time_ms) as i64,
+            false => self.age_ms,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Retention {
+    /// The keys before this position have expired.
+    pub start: u64,
+    /// Ascending. They are at least a day of running time apart, except the last: the newest block that was read.
+    samples: Vec<Sample>,
+}
+
+impl Retention {
+    /// What the first `size` leaves determine.
+    pub fn copy_prefix(&self, size: u64) -> Self {
+        let samples = self.samples.iter().copied().filter(|it| it.size <= size).collect();
+        Self { start: self.start.min(size), samples }
     }
 
-    /// Those that the first `size` leaves determine.
-    pub(super) fn list_recent_day_starts(&self, size: u64) -> Vec<(u64, u64)> {
-        let starts = self.day_starts.read();
-        let starts = starts.iter().rev().filter(|(_, start)| **start <= size);
-        starts.take(MAX_SAVED_DAY_COUNT).map(|(day, start)| (*day, *start)).collect()
+    /// Positions with equal results expire together. A later position never has a lower result.
+    pub fn find_day(&self, position: u64) -> usize {
+        let daily_samples = self.samples.split_last().map_or(&[][..], |(_, earlier)| earlier);
+        usize::from(self.start <= position)
+            + daily_samples.partition_point(|it| it.size <= position)
     }
 
-    /// The last day that is known to have started at or before `position`.
-    pub(super) fn find_day(&self, position: u64) -> Option<u64> {
-        self.day_starts.read().iter().rfind(|(_, start)| **start <= position).map(|it| *it.0)
+    /// `new_samples` descend. They end at the last known sample, or at one before which no key counts.
+    fn add_samples(&mut self, new_samples: &[Sample]) {
+        let Some(oldest) = new_samples.last() else { return };
+        let mut samples = std::mem::take(&mut self.samples);
+        let last = samples.pop().filter(|last| last.block == oldest.block);
+        match last {
+            Some(last) => {
+                samples.iter_mut().for_each(|it| it.age_ms += oldest.age_ms - last.age_ms)
+            }
+            None => samples.clear(),
+        }
+        for sample in samples.iter().chain(new_samples.iter().rev()) {
+            if sample.age_ms >= KEY_RETENTION_MS {
+                self.start = self.start.max(sample.size);
+                self.samples.clear();
+            } else if self.samples.last().is_none_or(|it| it.age_ms - sample.age_ms >= DAY_MS)
+                || sample.block == new_samples[0].block
+            {
+                self.samples.push(*sample);
+            }
+        }
     }
 }
 
 impl Ledger {
-    /// A key expires only once the last header and the clock `time_ms` both say so, because either may be wrong.
-    pub(super) fn get_first_key_day(&self, time_ms: Option<u64>) -> u64 {
-        let ledger_time_ms =
-            self.index.read().certificate.as_ref().map_or(0, |it| it.header.timestamp_ms);
-        let time_ms = ledger_time_ms.min(time_ms.unwrap_or(u64::MAX));
-        (time_ms / DAY_MS).saturating_sub(KEY_RETENTION_DAYS)
-    }
-
-    fn get_day_bound(&self, day: u64) -> u64 {
+    /// No key before this position counts.
+    pub(super) fn get_retention_start(&self) -> u64 {
         let envelope_start =
             self.keys.backlog.get_format().find_start().map_or(u64::MAX, |it| it.0);
-        self.keys.get_lower_bound(day).max(envelope_start)
+        self.keys.retention.read().start.max(envelope_start)
     }
 
-    /// B1: sets the median of the voters' clocks, or `None` while the node knows too few. The ledger's time can stay
-    /// ahead of it for days, while clients with the right time need the earlier keys. The node's own clock would
-    /// not do: one that shows 1970 would have the whole log read.
-    pub fn set_median_time(&self, time_ms: Option<u64>) {
-        *self.keys.median_time_ms.lock() = time_ms;
-    }
-
-    /// The first day that a client needs whose clock agrees with the median.
-    fn get_first_required_day(&self) -> u64 {
-        let median_time_ms = *self.keys.median_time_ms.lock();
-        self.get_first_key_day(median_time_ms)
-    }
-
-    /// No key before the first result is required, and none before the second is read from the log.
-    pub(super) fn get_retention_starts(&self) -> [u64; 2] {
-        let first_day = self.get_first_required_day();
-        [first_day, first_day.saturating_sub(SPARE_DAY_COUNT)].map(|day| self.get_day_bound(day))
-    }
-
-    /// The keys before it may be deleted, because this node's clock has passed them too.
-    pub(super) fn get_deletion_end(&self) -> u64 {
-        let time_ms = UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as u64);
-        let first_day = self.get_first_key_day(Some(time_ms)).min(self.get_first_required_day());
-        self.get_day_bound(first_day.saturating_sub(SPARE_DAY_COUNT))
-    }
-
-    /// Finds the start of each day while its blocks are still local, and after a restart those that are unknown.
-    pub(super) fn update_day_starts(&self) -> Result<(), StorageError> {
-        let (first_day, reader) = (self.get_first_required_day(), self.get_reader());
-        let last_day = self.get_first_key_day(None) + KEY_RETENTION_DAYS;
-        // The time has gone back, so those days would displace the current ones from the runs' headers. One day may
-        // be a leader's clock error.
-        if self.keys.day_starts.read().last_key_value().is_some_and(|it| *it.0 > last_day + 1) {
-            self.keys.day_starts.write().retain(|day, _| *day <= last_day);
-        }
-        let spare_day = first_day.saturating_sub(SPARE_DAY_COUNT);
-        let later_days = (first_day + 1..=first_day + KEY_RETENTION_DAYS).rev();
-        let days = [first_day].into_iter().chain(later_days).chain([spare_day]);
-        // An error of one day must not keep the others unknown.
-        days.map(|day| reader.find_day_start(day).map(drop)).fold(Ok(()), Result::and)
+    /// Reads the blocks that follow the last sample. Only one thread calls it, once the runs are loaded.
+    pub(super) fn update_retention(&self) -> Result<(), StorageError> {
+        let last_sample = self.keys.retention.read().samples.last().copied();
+        let samples = self.get_reader().read_samples(last_sample, self.get_retention_start())?;
+        self.keys.retention.write().add_samples(&samples);
+        Ok(())
     }
 }
 
 impl LedgerReader<'_> {
-    /// The position of the first block whose time is on or after `day`. Every later key counts like those of that
-    /// day, even if wrong clocks gave it an earlier time. No block is ignored, because the ledger does not show
-    /// whether its time was ahead or those of the later blocks were behind.
-    pub(super) fn find_day_start(self, day: u64) -> Result<u64, StorageError> {
-        let starts = &self.ledger.keys.day_starts;
-        if let Some(start) = starts.read().get(&day) {
-            return Ok(*start);
+    /// Goes back from the newest dated block to `last_sample`, to `min_size`, or beyond the retention period.
+    ///
+    /// Block times do not decrease within a run. So it skips the blocks between two whose times differ by at most
+    /// [`MAX_COUNTED_INTERVAL_MS`], and reads about 2,000 headers for a whole period.
+    fn read_samples(
+        self,
+        last_sample: Option<Sample>,
+        min_size: u64,
+    ) -> Result<Vec<Sample>, StorageError> {
+        let mut samples = Vec::<Sample>::new();
+        for run in self.ledger.list_runs(0)?.iter().rev().filter(|run| !run.is_lost) {
+            let min_height = match last_sample.map(|it| it.block) {
+                Some((epoch, _)) if epoch > run.epoch => break,
+                Some((epoch, height)) if epoch == run.epoch => height.max(run.heights.start),
+                _ => run.heights.start,
+            };
+            let (mut end_height, mut stride) = (run.heights.end, 1);
+            while end_height > min_height {
+                let height = end_height.saturating_sub(stride).max(min_height);
+                let header = self.get_first_header(run.epoch, height..height + 1)?;
+                let (time_ms, later) = (run.get_block_time_ms(header.timestamp_ms), samples.last());
+                let interval_ms = later.map_or(0, |it| it.time_ms.abs_diff(time_ms));
+                if interval_ms > MAX_COUNTED_INTERVAL_MS && height + 1 < end_height {
+                    stride = (end_height - height) / 2;
+                    continue;
+                }
+                let age_ms = later.map_or(0, |it| it.compute_earlier_age_ms(time_ms));
+                let (block, size) = ((run.epoch, height), header.checkpoint.size);
+                samples.push(Sample { block, size, time_ms, age_ms });
+                if age_ms >= KEY_RETENTION_MS || size <= min_size {
+                    return Ok(samples);
+                }
+                stride =
+                    (end_height - height) << u32::from(2 * interval_ms <= MAX_COUNTED_INTERVAL_MS);
+                end_height = height;
+            }
         }
-        let size = self.ledger.get_dated_size()?;
-        let runs = self.ledger.list_runs(size)?;
-        let start = match runs.iter().find(|run| run.last_ms >= day * DAY_MS) {
-            None => return Ok(size),
-            // J7: a lost block may have any time within the bounds of its run.
-            Some(run) if run.is_lost => run.positions.start,
-            Some(run) => self.find_first_position(run, day * DAY_MS)?,
-        };
-        starts.write().insert(day, start);
-        Ok(start)
-    }
-
-    /// For a recent entry, it needs neither the time index nor older blocks.
-    pub(super) fn is_retained(self, position: u64, first_day: u64) -> Result<bool, StorageError> {
-        let header = self.iter_headers_from(position)?.next().expect("an entry has a block")?;
-        Ok(header.timestamp_ms / DAY_MS >= first_day
-            || position >= self.find_day_start(first_day)?)
+        Ok(samples)
     }
 }

@@ -12,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::envelope::KeyDigest;
 use nuvale_types::{Digest, MemberId};
 
+use super::retention::Retention;
 use crate::StorageError;
 use crate::file::PAGE_BYTES;
 use crate::ledger::pacer::Interruption;
@@ -64,8 +65,8 @@ pub(super) struct RunHeader {
     pub seed: Seed,
     pub root: Digest,
     pub record_count: u64,
-    /// The days of the retention period that start within the root's leaves, each with its first position.
-    pub day_starts: Vec<(u64, u64)>,
+    /// As far as the root's leaves determine it. The last run's is restored at a start.
+    pub retention: Retention,
 }
 
 pub(super) struct Run {

@@ -1,6 +1,6 @@
 //! Which runs and memtables cover which positions, and the search across them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use super::filter::{SHARD_COUNT, Shard, TagSet, get_shard_index};
 use super::memtable::Memtable;
+use super::retention::Retention;
 use super::run::{Record, Run, RunHeader, RunWriter, Seed};
 use crate::StorageError;
 use crate::ledger::commit_backlog::CommitBacklog;
@@ -101,10 +102,7 @@ pub(in crate::ledger) struct KeyIndex {
     pub(super) filter_lock: Mutex<()>,
     /// The time of the last flush. Held during a flush.
     pub(super) flush_time: Mutex<Instant>,
-    /// By days since 1970: the first position of the keys that count like those of that day.
-    pub(super) day_starts: RwLock<BTreeMap<u64, u64>>,
-    /// See [`crate::Ledger::set_median_time`].
-    pub(super) median_time_ms: Mutex<Option<u64>>,
+    pub(super) retention: RwLock<Retention>,
 }
 
 impl KeyIndex {
@@ -126,8 +124,7 @@ impl KeyIndex {
             tables: RwLock::new(tables),
             filter_lock: Mutex::default(),
             flush_time: Mutex::new(Instant::now()),
-            day_starts: RwLock::default(),
-            median_time_ms: Mutex::default(),
+            retention: RwLock::default(),
         }
     }
 
@@ -211,7 +208,7 @@ impl KeyIndex {
 
     pub(super) fn build_run_header(&self, root: Digest, end: u64) -> RunHeader {
         let seed = self.tables.read().seed.expect("the runs are loaded");
-        RunHeader { seed, root, record_count: 0, day_starts: self.list_recent_day_starts(end) }
+        RunHeader { seed, root, record_count: 0, retention: self.retention.read().copy_prefix(end) }
     }
 
     /// Writes `memtable` as a run, which replaces it if it is the frozen one.

@@ -37,7 +37,7 @@ pub fn commit_archived_keys(tiers: &Tiers, keys: &[(&str, u64)]) -> (TestNode, H
 /// Returns the sequence numbers of member 0's `keys`.
 fn find_keys(node: &TestNode, keys: &[&str]) -> Result<Vec<Option<u64>>, StorageError> {
     let digests = Vec::from_iter(keys.iter().map(|key| KeyDigest::compute(MemberId(0), key)));
-    node.storage.ledger.get_reader().find_keys(MemberId(0), &digests, 0..node.get_size(), None)
+    node.storage.ledger.get_reader().find_keys(MemberId(0), &digests, 0..node.get_size())
 }
 
 pub fn list_run_paths(tiers: &Tiers, directory: &str) -> Vec<PathBuf> {
@@ -49,7 +49,7 @@ pub fn list_run_paths(tiers: &Tiers, directory: &str) -> Vec<PathBuf> {
 #[test]
 fn runs_are_written_while_reads_of_the_archive_hang() {
     let tiers = Tiers::new();
-    let (mut node, mut history) = commit_archived_keys(&tiers, &[("expired", 100), ("live", 111)]);
+    let (mut node, mut history) = commit_archived_keys(&tiers, &[("old", 100), ("live", 111)]);
     add_key(&mut history, "recent", 118);
     node.commit(node.get_missing(&history));
     drop(node);
@@ -82,7 +82,7 @@ fn runs_are_written_while_reads_of_the_archive_hang() {
     }
     assert_eq!(find_keys(&node, &["new"]).unwrap(), [Some(3)]);
     drop(guard);
-    wait_for_positions(&node, &["absent", "expired", "live"], &[None, None, Some(1)]);
+    wait_for_positions(&node, &["absent", "old", "live"], &[None, Some(0), Some(1)]);
     assert_eq!(find_keys(&node, &["absent"]).unwrap(), [None]);
 }
 
@@ -96,8 +96,7 @@ fn wait_for_positions(node: &TestNode, keys: &[&str], expected: &[Option<u64>]) 
     let digests = Vec::from_iter(keys.iter().map(|key| KeyDigest::compute(MemberId(0), key)));
     wait_until("the node knows all keys", || {
         let reader = node.storage.ledger.get_reader();
-        let outcomes =
-            reader.look_up_keys(MemberId(0), &digests, 0..node.get_size(), None).unwrap();
+        let outcomes = reader.look_up_keys(MemberId(0), &digests, 0..node.get_size()).unwrap();
         for (outcome, position) in outcomes.iter().zip(expected) {
             let expected = position.map_or(KeyOutcome::Absent, |it| KeyOutcome::Used(Position(it)));
             assert!([expected, KeyOutcome::Unknown].contains(outcome), "{outcomes:?}");
@@ -129,18 +128,23 @@ fn keys_need_no_archive_after_a_crash() {
     wait_for_positions(&open_without_archive(&tiers), &["archived", "new"], &[Some(0), None]);
 }
 
-/// The outage stands for an expired history that takes long to read.
+/// The unreadable segment stands for an expired history that takes long to read.
 #[test]
 fn a_rebuild_of_the_key_index_reads_no_expired_history() {
     let tiers = Tiers::new();
     let (mut node, mut history) = commit_archived_keys(&tiers, &[("expired", 100)]);
-    let position = history.leaves.len() as u64;
+    let (position, commit_count) = (history.leaves.len() as u64, history.commits.len());
+    crate::key_retention::add_idle_hours(&mut history, 9 * 24);
     add_key(&mut history, "live", 120);
     history.add_blocks(3);
-    node.commit(node.get_missing(&history));
+    history.commits[commit_count..].chunks(25).for_each(|commits| node.commit(commits));
     drop(node);
     fs::remove_dir_all(tiers.get_data_path(KEY_DIRECTORY)).unwrap();
-    let node = open_without_archive(&tiers);
+    tiers.store.set_hook(|_, path| match path.ends_with("0000000000.segment") {
+        true => Response::Error("connection refused"),
+        false => Response::Normal,
+    });
+    let node = tiers.open(tiers.build_options());
     wait_for_positions(&node, &["live", "expired", "new"], &[Some(position), None, None]);
     assert_eq!(node.storage.ledger.get_status().unindexed_entry_count, 0);
 }
