@@ -1,5 +1,6 @@
 """Checks the markers of lists, as docs/reference/formats.md specifies."""
 
+import hashlib
 import re
 from dataclasses import dataclass, field
 from itertools import islice, takewhile
@@ -17,6 +18,16 @@ def describe_indexes(stream: Stream) -> str:
 def parse_marker_value(marker: bytes, line: bytes) -> int | None:
     match = re.match(marker + b"([ \t]*)", line)
     return int(b"0" + match[1].translate(bytes.maketrans(b" \t", b"01")), 2) if match else None
+
+
+def compute_link_marker(first_line: bytes) -> bytes:
+    bits = f"{int.from_bytes(hashlib.sha256(first_line.strip()).digest()[:3], 'big'):024b}1"
+    return bits.encode().translate(bytes.maketrans(b"01", b" \t"))
+
+
+def parse_link_marker(line: bytes) -> bytes | None:
+    match = re.search(rb"([ \t]{25})( \t )?}$", line.rstrip()[-29:])
+    return match[1] if match else None
 
 
 @dataclass
@@ -39,6 +50,8 @@ class ListChecker:
     runs: dict[Stream, list[Run]] = field(default_factory=dict)
     unindexed_count: int | None = None
     """The lines so far of an open list without indexes."""
+    link_marker: bytes = b""
+    """Of the later lines of that list."""
     inbox_resume_position: int | None = None
     """Where that list can continue, if it is an inbox that lacks no line so far."""
 
@@ -60,8 +73,13 @@ class ListChecker:
                     "a list is incomplete: it lacks its end",
                 )
                 self.unindexed_count, self.inbox_resume_position = 0, inbox_start
+                self.link_marker = compute_link_marker(line)
             elif parse_marker_value(b"\t\t\t", line) != self.unindexed_count:
                 self.inbox_resume_position = None
+            require(
+                parse_link_marker(line) in (None, self.link_marker),
+                "a list is incomplete: it continues with a line of another list",
+            )
             count, is_end = self.unindexed_count or 0, line.rstrip().endswith(b" \t }")
             require(
                 not is_end or (preceding_count or 0) == count,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::anyhow;
 use nuvale_types::{Position, StreamKey};
 
-use super::markers::Markers;
+use super::markers::{LinkMarker, Markers, compute_link_marker};
 
 /// The stream of a list of receipts, or `None` for a read by position.
 pub type ListKey = Option<StreamKey>;
@@ -96,6 +96,8 @@ pub struct ListChecker {
     startless_line_number: Option<u64>,
     /// The first line and the line count of an open list without indexes.
     unindexed_list: Option<(u64, u64)>,
+    /// What the later lines of that list have, unless an earlier release has written it.
+    link: Option<LinkMarker>,
     /// Set while that list is an inbox that lacks no line so far: the position at which it can continue.
     inbox_resume_position: Option<u64>,
     /// The first line of the first such list that is incomplete.
@@ -129,6 +131,11 @@ impl ListChecker {
         }
         let started = markers.is_unindexed_start.then_some((line_number, 0));
         if let Some((start, count)) = self.unindexed_list.take().or(started) {
+            if count == 0 {
+                self.link = Some(compute_link_marker(line));
+            } else if markers.link.is_some() && markers.link != self.link {
+                self.unindexed_defect.get_or_insert(start);
+            }
             self.inbox_resume_position = match count {
                 0 => markers.inbox_start,
                 _ => self.inbox_resume_position.filter(|_| markers.ordinal == Some(count)),

@@ -1,10 +1,16 @@
 use std::ops::Range;
 
+use nuvale_types::Position;
+
 use super::{ListChecker, ListPart, ListWriter};
 
 /// Each line is `{INDEX}`.
 fn write_list(pages: &[Range<u64>]) -> Vec<String> {
-    let (mut writer, mut text) = (ListWriter::default(), Vec::new());
+    write_pages(ListWriter::default(), pages)
+}
+
+fn write_pages(mut writer: ListWriter, pages: &[Range<u64>]) -> Vec<String> {
+    let mut text = Vec::new();
     for page in pages {
         let lines: String = page.clone().map(|index| format!("{{{index}}}\n")).collect();
         text.extend(writer.push_part(&ListPart { text: lines.into(), indexes: page.clone() }));
@@ -114,4 +120,17 @@ fn a_truncated_time_range_continues_from_its_last_index() {
     let lines = write_list(&[0..3, 8..10]);
     assert_eq!(list_errors(&[&lines[..3], &write_list(&[2..3, 8..10])].concat()), [""; 0]);
     assert_eq!(list_errors(&[&lines[..3], &write_range(8..10)].concat()).len(), 1);
+}
+
+#[test]
+fn the_rest_of_another_list_completes_no_list_without_indexes() {
+    let build_writers = [ListWriter::without_indexes, || ListWriter::for_inbox(Position(0))];
+    for (build_writer, line_count) in build_writers.into_iter().flat_map(|it| [(it, 2), (it, 4)]) {
+        let [first, second] = [0, 10]
+            .map(|it| write_pages(build_writer(), std::slice::from_ref(&(it..it + line_count))));
+        assert!(list_errors(&[&first[..], &second].concat()).is_empty());
+        for index in 1..line_count as usize {
+            assert_eq!(list_errors(&[&first[..index], &second[index..]].concat()).len(), 1);
+        }
+    }
 }

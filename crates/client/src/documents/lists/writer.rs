@@ -5,8 +5,8 @@ use std::ops::Range;
 use nuvale_types::Position;
 
 use super::markers::{
-    END_MARKER, INBOX_START_MARKER, ORDINAL_MARKER, START_MARKER, UNINDEXED_START_MARKER,
-    format_count_marker, format_marker,
+    END_MARKER, INBOX_START_MARKER, LinkMarker, ORDINAL_MARKER, START_MARKER,
+    UNINDEXED_START_MARKER, compute_link_marker, format_count_marker, format_marker,
 };
 
 /// The last bytes of every line.
@@ -29,6 +29,8 @@ pub struct ListWriter {
     next_index: u64,
     ignores_indexes: bool,
     inbox_start: Option<Position>,
+    /// Set once a list without indexes has its first line.
+    link: Option<LinkMarker>,
 }
 
 impl ListWriter {
@@ -58,7 +60,12 @@ impl ListWriter {
                 (count, None) if follows_gap => format_count_marker(count),
                 (count, _) => format_marker(ORDINAL_MARKER, count),
             });
-            text.extend(&part.text[line_start..=line_end]);
+            let line = &part.text[line_start..=line_end];
+            text.extend(&line[..line.len() - LINE_SUFFIX.len()]);
+            text.extend(self.link.iter().flatten().chain(LINE_SUFFIX));
+            if self.line_count == 0 && (self.ignores_indexes || self.inbox_start.is_some()) {
+                self.link = Some(compute_link_marker(line));
+            }
             (line_start, follows_gap) = (line_end + 1, false);
             self.line_count += 1;
         }
