@@ -5,13 +5,12 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use nuvale_api::proto::RefusalReason;
-use nuvale_client::{AppendError, ClientOptions, Envelope, NodeId, StreamOptions};
+use nuvale_client::{AppendError, ClientOptions, NodeId};
 use nuvale_test_support::expect_failure;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::keyed_requests::*;
-use crate::mock::{Behavior, MockCluster, STREAM};
+use crate::mock::Behavior;
 
 const ATTEMPT_COUNT: usize = 20;
 
@@ -96,27 +95,6 @@ async fn a_node_that_states_an_old_head_makes_no_idle_writer_read_an_old_entry()
         !list_read_sequences(&mock).contains(&1)
     };
     expect_failure(passes_all_attempts(run_attempt).await);
-}
-
-#[tokio::test]
-async fn a_numbered_entry_that_becomes_inadmissible_in_flight_ends_before_its_timeout() {
-    let mock = MockCluster::start().await;
-    let client = build_client(&mock, LONG_TIMEOUT);
-    let options = StreamOptions { accepts_envelopes: true, ..Default::default() };
-    let writer = client.open_stream(STREAM.stream_id, options).await.unwrap();
-    let envelope = Envelope { idempotency_key: None, ..build_envelope("") };
-    let stored = client.encode_entry(&envelope, PAYLOAD.into()).await.unwrap();
-    mock.set_all_behaviors(&Behavior::Refuse(RefusalReason::Retry));
-    let outcome = writer.append(stored);
-    while (0..4).all(|node_index| mock.get_submission_count(node_index) == 0) {
-        tokio::task::yield_now().await;
-    }
-    let mut configuration = mock.genesis.clone();
-    configuration.members.pop();
-    mock.lock_ledger().change_configuration(configuration);
-    mock.set_all_behaviors(&Behavior::RefuseInadmissibleEntries);
-    client.refresh_epochs().await.unwrap();
-    expect_failure(timeout(Duration::from_secs(3), outcome).await.is_ok());
 }
 
 #[tokio::test]

@@ -173,3 +173,32 @@ async fn a_keyed_entry_that_becomes_inadmissible_in_flight_does_not_delay_the_ot
         }
     }
 }
+
+#[tokio::test]
+async fn a_numbered_entry_that_becomes_inadmissible_in_flight_ends_before_its_timeout() {
+    for (restrict, first_sequence) in
+        RESTRICTIONS.into_iter().flat_map(|it| [(it, None), (it, Some(0))])
+    {
+        let mock = MockCluster::start().await;
+        let client = build_client(&mock, Duration::from_secs(3600));
+        let options =
+            StreamOptions { accepts_envelopes: true, first_sequence, ..Default::default() };
+        let writer = client.open_stream(STREAM.stream_id, options).await.unwrap();
+        let stored = client.encode_entry(&build_envelope(None), PAYLOAD.into()).await.unwrap();
+        mock.set_all_behaviors(&Behavior::Refuse(RefusalReason::Retry));
+        let inadmissible = writer.append(stored);
+        while (0..4).all(|node_index| mock.get_submission_count(node_index) == 0) {
+            tokio::task::yield_now().await;
+        }
+        change_configuration(&mock, restrict);
+        client.refresh_epochs().await.unwrap();
+        let result = inadmissible.await;
+        assert!(matches!(result, Err(AppendError::Unknown(_))), "{result:?}");
+        mock.set_all_behaviors(&Behavior::RefuseInadmissibleEntries);
+        let result = writer.append(Bytes::from("payment")).await;
+        match first_sequence {
+            None => assert_eq!(result.unwrap().sequence, 0),
+            Some(_) => assert!(matches!(result, Err(AppendError::Rejected(_))), "{result:?}"),
+        }
+    }
+}

@@ -7,7 +7,7 @@ use nuvale_types::{Committee, Violation};
 
 use super::{InFlight, Lookup, Machine};
 use crate::Timestamp;
-use crate::writer::entry::{EntryError, InadmissibleEntry};
+use crate::writer::entry::{EntryError, InadmissibleEntry, get_queue_cost};
 
 impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
     pub fn set_committee(&mut self, committee: Arc<Committee>) {
@@ -45,8 +45,26 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             // The caller finds out what has committed, and need not let the other entries wait.
             return self.abandon_entries();
         }
+        // The lookup that has just ended covered the earlier epochs, and no node of the current one admits it.
+        if self.get_deadline().is_some_and(|deadline| Some(deadline) <= self.confirmed_deadline) {
+            return self.end_signed_entries();
+        }
         self.lookup = Some(Lookup::EntriesFromHead);
         self.pacing.record_refusal(Duration::ZERO, now);
+    }
+
+    /// As at their timeout. Their outcome is unknown, because a faulty node can still commit them.
+    fn end_signed_entries(&mut self) {
+        while self.expired_count < self.get_signed_count() {
+            let entry = &mut self.entries[self.expired_count];
+            self.expired_bytes += get_queue_cost(&entry.payload);
+            self.outcomes.extend(entry.recipient.take().map(|it| (it, Err(EntryError::Unknown))));
+            self.expired_count += 1;
+        }
+        if self.has_fixed_sequences {
+            self.rejection = Some(EntryError::EarlierEntryRejected);
+        }
+        self.resolve_entries();
     }
 
     /// Whether the first entry is inadmissible, and all earlier ones have their outcomes.
@@ -56,8 +74,12 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
 
     /// See [`crate::Writer::find_inadmissible_entry`].
     pub fn find_inadmissible_entry(&self) -> Option<InadmissibleEntry> {
-        let entry = self.entries.front().filter(|_| self.is_blocked_by_violation())?;
-        let (sequence, payload) = (self.head.next_sequence, entry.payload.clone());
+        let is_in_flight = self.has_inadmissible_entry(0) && !self.is_conditional;
+        let is_unconfirmed = || self.get_deadline() > self.confirmed_deadline;
+        (self.is_blocked_by_violation() || is_in_flight && is_unconfirmed()).then_some(())?;
+        let index = (0..self.entries.len()).find(|index| self.is_inadmissible(*index))?;
+        let sequence = self.head.next_sequence + index as u64;
+        let payload = self.entries[index].payload.clone();
         Some(InadmissibleEntry { sequence, payload, last_deadline: self.get_last_deadline()? })
     }
 
