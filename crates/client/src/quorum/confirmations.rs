@@ -132,6 +132,7 @@ impl Client {
         // The timeouts of unreachable nodes can end the wait just before those of nodes that state a cause.
         let (mut stated_errors, mut refusal_count) = (BTreeMap::new(), 0);
         let max_faulty = self.cluster().get_committee().quorums().max_faulty;
+        let is_key_new = self.may_key_be_new();
         let mut timeout = Box::pin(tokio::time::sleep(CONFIRMATION_TIMEOUT));
         let transfer_deadline = read_time() + get_max_transfer_duration(self.0.options.timeout);
         while let missing_count @ 1.. = required_count - agreeing_nodes.len() {
@@ -154,6 +155,7 @@ impl Client {
                     match result.map(|answer| record_answer(node_id, answer)) {
                         Ok(node_ids) => agreeing_nodes = std::cmp::max_by_key(agreeing_nodes, node_ids, Vec::len),
                         Err(error @ Error::Fork(_)) => return Err(error),
+                        Err(error) if is_key_new && self.is_confirmed_key_refusal(&error) => return Err(error),
                         // A caller takes a refusal for a verdict, so the faulty nodes alone must not cause one.
                         Err(Error::Refused { .. }) if refusal_count < max_faulty => refusal_count += 1,
                         Err(error) => last_error = select_error(last_error, error),

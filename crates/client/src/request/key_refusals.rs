@@ -28,6 +28,13 @@ impl Client {
                 .any(|committee| !committee.is_key_listed(&self.0.public_key))
     }
 
+    /// Whether `error` of a request is the result of [`Client::wait_for_key_refusal`], and so not one node's claim.
+    /// [`Client::may_key_be_new`] must have held before that request.
+    pub(crate) fn is_confirmed_key_refusal(&self, error: &Error) -> bool {
+        matches!(error, Error::Refused { detail, .. } if NodeError::Refused(detail.clone()).is_key_refusal())
+            && self.may_key_be_new()
+    }
+
     /// Completes only if a quorum of the newest known epoch refuses the key.
     pub(crate) async fn wait_for_key_refusal(&self) -> Error {
         loop {
