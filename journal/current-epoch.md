@@ -39,3 +39,23 @@ a leader change. It matters only if a whole quorum of the ended epoch is faulty,
 - The first plan ran the confirmation beside the answers, to save a round trip. The lease must cover the time of the answers, and a fallback that started before a requested commit hung. It now follows them.
 - Receipt times are best effort in an outage. With the confirmation they would have waited for a quorum, so they still ask the known voters. Their block times are confirmed.
 - The mock ledger dates every block in 1970, so the test of a client without a quorum failed until its nodes committed a dated block on request.
+
+## Without the client's clock
+
+The first rule left a wrong answer: for 2 s plus the lag of the client's clock, an ended epoch's voters were believed. [C13](../docs/internals/recovery.md#epochs) replaces it. No cost below was timed.
+
+| Option | Result |
+|---|---|
+| Only the quorum's lease | Sound, with the costs above, and a client that reaches no quorum reads nothing |
+| Estimate the lag from certificates | They give a lower bound, and safety needs an upper one. An idle ledger's newest certificate is up to a minute old |
+| Keep the wall clock for a client that has never reached a quorum | The same wrong answer, for whoever can block connections |
+| A committed nonce for every lease | No clock at all, but each renewal delays a page by a commit, and followers would keep an idle ledger committing |
+| **The quorum states its clocks, and a nonce replaces the quorum** | Chosen. A busy client still needs no request |
+
+I had taken some interval for unavoidable, because an epoch can end while a confirmation is in transit. That does not matter if the confirmation starts after the answers. The interval comes from reusing it, so it is a lease, and
+a lease is safe if its grantor waits. `submit` now does. A fault within those 4 s is one from before the change, as far as anyone has been told.
+
+**Inboxes still need a running quorum.** Take a client that reaches `f + 1` nodes and sees no commit. In one run they are honest, and the others are down. In another the epoch has ended, and they are retired or faulty, and omit an entry.
+The client sees the same. Only a proof that a page is complete tells them apart, such as a counter per recipient under each header. That changes execution, snapshots and every verifier, and shows each recipient's traffic to whoever can read those proofs. It was not built.
+
+`status` needs no lease. It asks every node, and follows any that shows a later epoch. If it reaches only faulty ones, its summary names the others as unreachable, and never says that no action is needed.

@@ -11,7 +11,7 @@ use crate::source::{INITIAL_RATE_WINDOW, Items};
 use crate::{AuditError, NodeDefect, NodeSource};
 
 /// After a defect, the audit continues on one node at a time, so that each later defect is that
-/// node's. A defect is the ledger's once `max_faulty + 1` nodes show it at one position.
+/// node's. A defect is the ledger's once `max_faulty + 1` current voters show it at one position.
 pub(crate) struct Failover {
     source: NodeSource,
     /// The voting nodes that have not failed in this round, in the order in which they are tried.
@@ -67,7 +67,13 @@ impl Failover {
                 self.defects.push(NodeDefect { node_id, finding });
                 let equal = self.defects.iter().filter(|it| it.finding.position == position);
                 let node_ids = BTreeSet::from_iter(equal.filter_map(|defect| defect.node_id));
-                if node_ids.len() > committee.quorums().max_faulty {
+                if node_ids.len() > committee.quorums().max_faulty
+                    && self.source.confirm_committee().is_some_and(|current| {
+                        let voter_ids =
+                            node_ids.iter().filter(|id| current.get_voter(**id).is_ok());
+                        voter_ids.count() > current.quorums().max_faulty
+                    })
+                {
                     return Err(interruption);
                 }
             }

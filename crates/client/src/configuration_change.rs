@@ -6,10 +6,11 @@ use bytes::Bytes;
 use futures::future::select_ok;
 use nuvale_api::proto;
 use nuvale_types::encoding::encode;
-use nuvale_types::{ConfigurationChange, ConfigurationRecord};
+use nuvale_types::{ConfigurationChange, ConfigurationRecord, Epoch};
 use tokio::time::{Instant, sleep};
 
 use crate::client::Node;
+use crate::cluster::MAX_EPOCH_LEASE_DURATION;
 use crate::{Client, Error, NodeError};
 
 /// How long one node gets to commit a configuration record, and how often it is asked.
@@ -18,7 +19,8 @@ const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Client {
     /// Operators only. Submits the record, and waits for the proof of its epoch (C3) and for a commit in
-    /// that epoch, after which the removed nodes may stop (C9). Returns [`Error::Refused`] if another
+    /// that epoch, after which the removed nodes may stop (C9). After a change that raises `max_faulty` or retires a
+    /// voter's host key, it waits 4 s more, until no client relies on the previous epoch (C13). Returns [`Error::Refused`] if another
     /// record started that epoch, [`Error::UnsafeChange`] if the new voting nodes could not commit (C8)
     /// or too few would hold the history (J5), and
     /// [`Error::UnconfirmedChange`] if no such commit is seen.
@@ -37,7 +39,11 @@ impl Client {
         let retires_own_key =
             change.configuration.iter_clients().all(|(_, key)| *key != self.0.public_key);
         match self.commit_record(record, min_history_copies).await {
-            Ok(()) => self.wait_for_first_commit(record).await,
+            Ok(()) => {
+                self.wait_for_first_commit(record).await?;
+                self.wait_for_epoch_leases(change).await;
+                Ok(())
+            }
             // The refusal may be of the key, and so the result of the commit.
             Err(Error::Refused { .. })
                 if retires_own_key && self.retry(Node::fetch_epochs).await.is_err() =>
@@ -103,6 +109,20 @@ impl Client {
         }
         let submit = |node: Node| node.change_configuration(record);
         self.retry_with_wait(EPOCH_WAIT, submit).await
+    }
+
+    /// C13: until then, a client that has missed `change` may believe `max_faulty + 1` voters of the previous epoch.
+    async fn wait_for_epoch_leases(&self, change: &ConfigurationChange) {
+        let (epochs, next) = (self.cluster().get_epochs(), &change.configuration);
+        let previous = epochs.get_committee(Epoch(change.epoch.0.saturating_sub(1)));
+        let keeps_fault_bound = previous.map(|it| it.configuration()).is_ok_and(|previous| {
+            let mut host_keys = previous.nodes.iter().map(|voter| voter.host_key);
+            previous.max_faulty >= next.max_faulty
+                && host_keys.all(|key| next.nodes.iter().any(|voter| voter.host_key == key))
+        });
+        if !keeps_fault_bound {
+            sleep(MAX_EPOCH_LEASE_DURATION).await;
+        }
     }
 
     /// C9: a certificate of the epoch shows that a quorum of its voters has logged the previous one.

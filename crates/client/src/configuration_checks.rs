@@ -24,9 +24,9 @@ impl Client {
     ) -> Result<KeyedStreams, Error> {
         let max_stream_id = highest.first_stream_id;
         let request =
-            GetStatusRequest { max_keyed_stream_id: Some(max_stream_id.0), ..Default::default() };
+            &GetStatusRequest { max_keyed_stream_id: Some(max_stream_id.0), ..Default::default() };
         let fetch_stream_id = |node: Node| async move {
-            let status = node.get_status(request).await?;
+            let status = node.get_status(request.clone()).await?;
             let stream_id = status.free_keyed_stream_id.unwrap_or(max_stream_id);
             let error = || NodeError::Unavailable("it is recovering".into());
             status.has_rejoined().then_some(stream_id.min(max_stream_id)).ok_or_else(error)

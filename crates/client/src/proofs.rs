@@ -97,12 +97,17 @@ impl Node {
     }
 
     /// C4: verifies the proofs in order, and skips what it can (C12).
-    pub async fn fetch_epochs(mut self) -> Result<(), NodeError> {
+    pub async fn fetch_epochs(self) -> Result<(), NodeError> {
+        self.fetch_epochs_and_time().await.map(drop)
+    }
+
+    /// Like [`Node::fetch_epochs`], and returns the clock that the node states, in milliseconds since 1970.
+    pub async fn fetch_epochs_and_time(mut self) -> Result<Option<u64>, NodeError> {
         loop {
             let known_epoch = self.client.cluster().get_committee().epoch();
-            self.fetch_epoch_proofs(known_epoch, true).await?;
+            let time_ms = self.fetch_epoch_proofs(known_epoch, true).await?;
             if self.client.cluster().get_committee().epoch() == known_epoch {
-                return Ok(());
+                return Ok(time_ms);
             }
         }
     }
@@ -132,19 +137,20 @@ impl Node {
         }
     }
 
-    /// Treats each epoch's end as one more checkpoint.
+    /// Treats each epoch's end as one more checkpoint. Returns the node's clock.
     async fn fetch_epoch_proofs(
         &mut self,
         known_epoch: Epoch,
         skips_epochs: bool,
-    ) -> Result<(), NodeError> {
+    ) -> Result<Option<u64>, NodeError> {
         let cluster = self.client.cluster();
         let request = proto::GetEpochProofsRequest {
             known_epoch: known_epoch.0,
             skips_epochs,
             max_format_version: nuvale_types::FormatVersion::LATEST.0.into(),
         };
-        let proofs = self.rpc.get_epoch_proofs(request).await?.into_inner().proofs;
+        let proto::GetEpochProofsResponse { proofs, time_ms } =
+            self.rpc.get_epoch_proofs(request).await?.into_inner();
         let proofs = cluster.resolve_epoch_proofs(&proofs).await?;
         self.client.check_unproved_tails(None)?;
         // Linking the ends of all skipped epochs would take one request each.
@@ -156,7 +162,7 @@ impl Node {
                 cluster.get_certificate_cache().verify(&encode(&proof.certificate))?;
             self.client.record_extension(Checkpoint::empty(), &certificate)?;
         }
-        Ok(())
+        Ok(time_ms)
     }
 
     /// Verifies that a response comes from a committed prefix that extends `known` and has at least

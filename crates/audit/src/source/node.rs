@@ -159,6 +159,12 @@ impl NodeSource {
         self.clients[0].cluster().get_epochs()
     }
 
+    /// C13: an audit can outlast the epoch in which it started. Returns `None` if too few nodes answer.
+    pub(crate) fn confirm_committee(&self) -> Option<Arc<nuvale_types::Committee>> {
+        self.runtime.block_on(self.clients[0].confirm_epochs()).ok()?;
+        Some(self.clients[0].cluster().get_committee())
+    }
+
     /// The items that follow the last block of `state`.
     pub(crate) fn read_from(self, state: &CommittedState) -> Items {
         Box::new(BlockReader::new(self, state.committee().epoch(), state.tip().height.next()))

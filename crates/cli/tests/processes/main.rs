@@ -16,6 +16,7 @@ mod crashes;
 mod dev;
 mod enclave;
 mod epoch_end;
+mod epoch_leases;
 mod faults;
 mod health;
 mod identity;

@@ -28,6 +28,17 @@ int getaddrinfo(const char *name, const char *service, const struct addrinfo *hi
     return original("127.0.0.1", service, hints, result);
 }
 
+// A connection to a port that TEST_REFUSED_PORTS has between two colons is refused.
+int connect(int descriptor, __CONST_SOCKADDR_ARG address, socklen_t length) {
+    const char *ports = getenv("TEST_REFUSED_PORTS");
+    if (ports && address.__sockaddr__->sa_family == AF_INET) {
+        char port[8];
+        snprintf(port, sizeof port, ":%u:", ntohs(address.__sockaddr_in__->sin_port));
+        if (strstr(ports, port)) return errno = ECONNREFUSED, -1;
+    }
+    return syscall(SYS_connect, descriptor, address.__sockaddr__, length);
+}
+
 // The wall clock is 30 days ahead while the file that TEST_CLOCK_FILE names exists.
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = syscall(SYS_clock_gettime, clock, time);

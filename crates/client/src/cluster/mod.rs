@@ -27,8 +27,8 @@ use nuvale_types::{
 use parking_lot::{Mutex, RwLock};
 
 use self::certificate_cache::CertificateCache;
-pub(crate) use self::epoch_lease::ClockReading;
 use self::epoch_lease::EpochLease;
+pub(crate) use self::epoch_lease::{ClockReading, MAX_EPOCH_LEASE_DURATION};
 use self::quorum_rounds::QuorumRounds;
 pub(crate) use self::quorum_rounds::Round;
 use crate::parallel::run_on_new_thread;

@@ -2,12 +2,13 @@
 //! raised `max_faulty` or retired a stolen key. So their answers count once the epoch is known to be current.
 //!
 //! A recent certificate shows that, and a busy client has one without a request. On an idle ledger, and the first time,
-//! a quorum states that it has no newer epoch. `journal/current-epoch.md` has the alternatives.
+//! a quorum states that it has no newer epoch. Without a quorum, one node commits a nonce. `journal/current-epoch.md` has the alternatives.
 
 use std::time::Duration;
 
 use nuvale_api::proto::GetStatusRequest;
-use nuvale_types::{Committee, Epoch, NodeId};
+use nuvale_types::encoding::{decode, encode};
+use nuvale_types::{CommitProof, Committee, Digest, Epoch, NodeId};
 
 use super::CONFIRMATION_TIMEOUT;
 use crate::client::Node;
@@ -89,16 +90,13 @@ impl Client {
         keys.is_some_and(|(earlier, newest)| earlier != newest)
     }
 
-    /// Afterward the client knows every epoch that started more than a lease's duration before the call.
+    /// Afterward the client knows every epoch that started more than `MAX_EPOCH_LEASE_DURATION` before the call.
     pub(crate) async fn confirm_current_epoch(&self) -> Result<(), Error> {
         let (lease, time) = (self.cluster().get_epoch_lease(), ClockReading::read_clocks());
         let is_confirmed = || {
             lease.covers_time(time)
-                || lease.is_initialized()
-                    && self
-                        .get_trusted_checkpoint()
-                        .certificate
-                        .is_some_and(|it| time.is_covered_by(&it))
+                || (self.get_trusted_checkpoint().certificate)
+                    .is_some_and(|it| lease.is_recent_certificate(time, &it))
         };
         if is_confirmed() {
             return Ok(());
@@ -113,41 +111,61 @@ impl Client {
 
     async fn renew_epoch_lease(&self, time: ClockReading) -> Result<(), Error> {
         let (lease, started_at) = (self.cluster().get_epoch_lease(), ClockReading::read_clocks());
-        let is_initialized = lease.is_initialized();
         // A recovering node sends epoch proofs, but no certificate.
-        let fetch_recent_certificate = |node: Node| async move {
+        let ask_node = |node: Node| async move {
             let certificate = node.clone().fetch_newest_certificate().await?;
-            let is_recent = is_initialized && time.is_covered_by(&certificate);
-            if !is_recent {
-                node.fetch_epochs().await?;
-            }
-            Ok(is_recent)
+            Ok(match lease.is_recent_certificate(time, &certificate) {
+                true => Answer::RecentCertificate,
+                false => Answer::NoNewerEpoch { time_ms: node.fetch_epochs_and_time().await? },
+            })
         };
-        // For a client that reaches no quorum of an idle ledger.
-        let request_commit = |node: Node| async move {
-            node.clone()
-                .get_status(GetStatusRequest { awaits_commit: true, ..Default::default() })
-                .await?;
-            let error = || NodeError::Unavailable("it has no recent certificate".into());
-            let is_recent = match is_initialized {
-                true => fetch_recent_certificate(node).await?,
-                false => time.precedes_certificate(&node.fetch_newest_certificate().await?),
-            };
-            is_recent.then_some(()).ok_or_else(error)
-        };
-        let wait_for_commit = async {
+        let commit_nonce = async {
             tokio::time::sleep(CONFIRMATION_TIMEOUT).await;
-            Box::pin(self.retry(request_commit)).await
+            let sent_at = ClockReading::read_clocks();
+            Box::pin(self.retry(Node::commit_nonce)).await.map(|()| sent_at)
         };
         tokio::select! {
-            answers = self.collect_quorum_answers(fetch_recent_certificate, |it| *it) => {
-                if !answers?.contains(&true) {
+            answers = self.collect_quorum_answers(ask_node, |it| it.find_time_ms().is_none()) => {
+                if let Some(times_ms) = answers?.iter().map(Answer::find_time_ms).collect() {
+                    let max_faulty = self.cluster().get_committee().quorums().max_faulty;
+                    lease.record_node_times(started_at, times_ms, max_faulty);
                     lease.record_confirmation(started_at);
                 }
             }
-            Ok(()) = wait_for_commit => {}
+            Ok(sent_at) = commit_nonce => lease.record_confirmation(sent_at),
         }
-        lease.mark_initialized();
         Ok(())
+    }
+}
+
+enum Answer {
+    RecentCertificate,
+    NoNewerEpoch { time_ms: Option<u64> },
+}
+
+impl Answer {
+    /// Returns `None` for an answer that needs no quorum.
+    fn find_time_ms(&self) -> Option<Option<u64>> {
+        match self {
+            Self::RecentCertificate => None,
+            Self::NoNewerEpoch { time_ms } => Some(*time_ms),
+        }
+    }
+}
+
+impl Node {
+    /// Afterward the client knows an epoch of which a quorum has voted since the call.
+    async fn commit_nonce(mut self) -> Result<(), NodeError> {
+        let nonce = Digest(rand::random());
+        let request =
+            GetStatusRequest { commit_nonce: nonce.0.to_vec().into(), ..Default::default() };
+        let encoded = self.rpc.get_status(request).await?.into_inner().commit_proof;
+        if encoded.is_empty() {
+            return Err(NodeError::Unavailable("its version commits no nonce".into()));
+        }
+        let proof = decode::<CommitProof>(&encoded).ok().filter(|it| it.covers_nonce(nonce));
+        let proof =
+            proof.ok_or_else(|| NodeError::from_violation("commit_proof lacks the nonce"))?;
+        self.verify_certificate(&encode(&proof.certificate)).await.map(drop)
     }
 }

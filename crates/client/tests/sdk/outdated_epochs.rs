@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_client::{Client, ClientOptions, Envelope, MemberId, NodeId, Position, TimeRange};
+use nuvale_types::encoding::decode;
 use nuvale_types::fixtures::{build_configuration, derive_host_key};
-use nuvale_types::{Configuration, FormatVersion};
+use nuvale_types::{CommitProof, Configuration, Digest, FormatVersion};
 
 use crate::mock::{Behavior, KEYED_VERSIONS, MockCluster, STREAM};
 
@@ -111,12 +112,38 @@ async fn a_keyed_writer_finds_voters_that_have_moved() {
 }
 
 #[tokio::test]
-async fn without_a_quorum_only_a_recent_certificate_confirms_the_epoch() {
+async fn without_a_quorum_only_a_committed_nonce_confirms_the_epoch() {
     let mock = MockCluster::start().await;
     mock.lock_ledger().commit_entries(STREAM, &["entry".into()]);
     mock.close_genesis_listeners(2..4).await;
-    let options = ClientOptions { timeout: Duration::from_secs(1), ..Default::default() };
-    mock.build_client_with(options).get_block_times(&[Position(0)]).await.unwrap_err();
+    // Its certificate has the time of the client's clock.
+    let proof = mock.lock_ledger().commit_nonce(Digest::ZERO);
+    for behavior in [Behavior::Honest, Behavior::ReplayCommitProof(proof)] {
+        mock.set_all_behaviors(&behavior);
+        let options = ClientOptions { timeout: Duration::from_secs(1), ..Default::default() };
+        mock.build_client_with(options).get_block_times(&[Position(0)]).await.unwrap_err();
+    }
     mock.set_all_behaviors(&Behavior::CommitOnRequest);
     build_client(&mock).get_block_times(&[Position(0)]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_commit_proof_covers_no_nonce_that_its_certificate_lacks() {
+    let mock = MockCluster::start().await;
+    let nonce = Digest([1; 32]);
+    let [old, new] = [Digest::ZERO, nonce]
+        .map(|nonce| decode::<CommitProof>(&mock.lock_ledger().commit_nonce(nonce)).unwrap());
+    assert!(new.covers_nonce(nonce));
+    let edits: [fn(&mut CommitProof, &CommitProof); 5] = [
+        |proof, new| proof.nonces.clone_from(&new.nonces),
+        |proof, new| proof.record = new.record,
+        |proof, new| proof.block.batch_digests.clone_from(&new.block.batch_digests),
+        |proof, new| proof.block.header = new.block.header,
+        |proof, new| proof.later_headers.clone_from(&new.later_headers),
+    ];
+    let mut forged = old;
+    for edit in edits {
+        edit(&mut forged, &new);
+        assert!(!forged.covers_nonce(nonce));
+    }
 }

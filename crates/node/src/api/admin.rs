@@ -226,5 +226,7 @@ pub fn get_epoch_proofs(
         )));
     }
     let proofs = proofs[..supported_count].iter().take(MAX_EPOCH_PROOFS_PER_RESPONSE);
-    Ok(proto::GetEpochProofsResponse { proofs: proofs.map(|proof| encode(proof).into()).collect() })
+    let proofs = proofs.map(|proof| encode(proof).into()).collect();
+    let time_ms = std::time::UNIX_EPOCH.elapsed().ok().map(|it| it.as_millis() as u64);
+    Ok(proto::GetEpochProofsResponse { proofs, time_ms })
 }

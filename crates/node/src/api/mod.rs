@@ -5,6 +5,7 @@ mod append;
 mod authentication;
 mod call;
 mod challenge;
+mod commit_proofs;
 mod connection;
 mod entry_counts;
 mod envelopes;
@@ -247,6 +248,11 @@ impl Ledger for Service {
             times::wait_for_next_commit(&call, &self.block_requester).await?;
         }
         let mut status = self.admin.get_status(&call).await;
+        if let nonce @ [_, ..] = &request.get_ref().commit_nonce[..] {
+            let call = Call::start(&self.served, &request)?;
+            status.commit_proof =
+                self.block_requester.prove_commit(&call, &self.host_key, nonce).await?;
+        }
         if let Some(max_stream_id) = request.get_ref().max_keyed_stream_id {
             let call = Call::start(&self.served, &request)?;
             let stream_id = admin::find_free_keyed_streams(&call, max_stream_id).await?;

@@ -14,28 +14,40 @@ use tokio::time::{Instant, sleep};
 use tonic::Status;
 
 use super::call::{Call, get_wait};
+use super::commit_proofs::CommitProver;
 use crate::events::EventSender;
 
 const MAX_RESPONSE_BYTES: usize = 256 << 10;
 /// How often a call tests whether its time range is complete.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-const NEXT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const NEXT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node whose clock is ahead of the leader's waits this long for a block with its own time.
 const CURRENT_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A close and an anchor (B5) may take longer than the `wait_ms` that suffices for a node to catch up.
 const MIN_WAIT: Duration = Duration::from_millis(600);
 /// B6 and T1.
-const BLOCK_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const BLOCK_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 
 /// B6: asks the replica for a block, at a rate that no client can raise. The replica limits closes (T1).
 pub struct BlockRequester {
     events: EventSender,
     allowed_at: Mutex<Instant>,
+    prover: CommitProver,
 }
 
 impl BlockRequester {
     pub fn new(events: EventSender) -> Self {
-        Self { events, allowed_at: Mutex::new(Instant::now()) }
+        Self { events, allowed_at: Mutex::new(Instant::now()), prover: CommitProver::default() }
+    }
+
+    /// C13: requests a block with `nonce`, and returns its encoded proof.
+    pub async fn prove_commit(
+        &self,
+        call: &Call,
+        host_key: &SigningKey,
+        nonce: &[u8],
+    ) -> Result<bytes::Bytes, Status> {
+        self.prover.prove_commit(call, &self.events, host_key, nonce).await
     }
 
     /// C9: an operator who repeats a change waits for a commit in the new epoch. Without `fast_quorum`

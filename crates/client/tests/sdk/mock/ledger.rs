@@ -81,6 +81,23 @@ impl MockLedger {
         self.commit_block(Vec::new());
     }
 
+    /// Returns the encoded proof.
+    pub fn commit_nonce(&mut self, nonce: nuvale_types::Digest) -> Bytes {
+        use nuvale_types::fixtures::derive_host_key;
+        use nuvale_types::{BatchHeader, CommitProof, ControlRecord, NodeId};
+        let (committee, origin, nonces) = (self.get_committee(), NodeId(0), vec![nonce]);
+        let record =
+            CommitProof::sign_record(&committee, origin, &nonces, &derive_host_key(origin));
+        let (epoch, control_records) = (committee.epoch(), vec![ControlRecord::Rejoin(record)]);
+        let header = BatchHeader { epoch, origin, nonce: 0, control_records };
+        self.commit_block(vec![Batch::new(header, Vec::new()).into()]);
+        let block = nuvale_types::encoding::decode(&self.blocks.last().unwrap().block).unwrap();
+        self.commit_recent_block();
+        let certificate = self.chain.state.certificate().unwrap().as_shared().clone();
+        let later_headers = vec![certificate.header];
+        encode(&CommitProof { nonces, record, block, later_headers, certificate }).into()
+    }
+
     pub fn read_blocks(&self, request: proto::ReadBlocksRequest) -> proto::ReadBlocksResponse {
         let blocks = self.blocks.iter().skip(request.from_height as usize - 1);
         let blocks = blocks.take(request.max_block_count as usize).cloned().collect();

@@ -41,6 +41,8 @@ pub enum Behavior {
     Recovering,
     /// Commits an empty block with the present time for each request that awaits a commit.
     CommitOnRequest,
+    /// Answers each nonce with this encoded proof.
+    ReplayCommitProof(bytes::Bytes),
     /// Commits submissions and never answers them.
     WithholdReceipts,
     /// Commits a submission and ends the call.

@@ -414,7 +414,10 @@ impl Ledger for MockService {
         let epochs = self.get_ledger()?.lock().chain.state.epochs().clone();
         let next_proof = epochs.proofs().get(request.get_ref().known_epoch as usize);
         let proofs = next_proof.map(|proof| encode(proof).into()).into_iter().collect();
-        Ok(Response::new(GetEpochProofsResponse { proofs }))
+        Ok(Response::new(GetEpochProofsResponse {
+            proofs,
+            time_ms: Some(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64),
+        }))
     }
 
     async fn get_evidence(&self, _: Request<GetEvidenceRequest>) -> Answer<GetEvidenceResponse> {
@@ -452,6 +455,12 @@ impl Ledger for MockService {
             }
             _ => {}
         }
+        let nonce = request.get_ref().commit_nonce[..].try_into().ok().map(nuvale_types::Digest);
+        let commit_proof = match (nonce, self.get_behavior()) {
+            (Some(nonce), Behavior::CommitOnRequest) => self.0.ledger.lock().commit_nonce(nonce),
+            (Some(_), Behavior::ReplayCommitProof(proof)) => proof,
+            _ => Default::default(),
+        };
         let is_ready = !matches!(self.get_behavior(), Behavior::Recovering);
         let cause = if is_ready { "" } else { "the node is recovering" }.to_owned();
         let ledger = self.0.ledger.lock();
@@ -461,6 +470,7 @@ impl Ledger for MockService {
             committed_size,
             is_ready,
             cause,
+            commit_proof,
             ..Default::default()
         }))
     }
