@@ -1,6 +1,6 @@
 # Open limits of times and saved lists
 
-Four wrong answers remain. Each has a test that is expected to fail. The first two have an argument that no design avoids them, and no code was tried for the others.
+The first three have an argument that no design avoids them. No code was tried for the others, each of which has a test that is expected to fail.
 
 ## A list without its first and last lines
 
@@ -8,6 +8,14 @@ A receipt must verify offline by itself, and a file may hold any selection of re
 middle receipts, and `verify` must accept that file. A signature of the list's count does not help, because it is removed with those lines. Only a reader who demands such a signature can notice, which is what a statement is for.
 
 That argument covers an editor who removes the markers too. The accident [is fixed](bugs/bug-list-without-both-ends-verified.md).
+
+A list of 0.8.0 or earlier is the same case without an editor. Its middle lines have no marker, so they are byte for byte a file of single receipts, and no later verifier can change what was saved.
+
+## A fetched receipt is dated after an outage
+
+A faulty leader collects a quorum's votes, gives the certificate to the client alone, and stops. An outage follows. The honest voters have at most `quorum - 1` votes for that block, so they cannot form the certificate again, and the next one
+is dated after the outage. A fetched receipt needs some certificate, so no design gives it the original's time. Wiping the nodes that had the certificate leaves the same state. That case alone could be closed, by copying certificates with the blocks,
+but a reader could still not rely on the time. The receipt's claim stays true: the entry was recorded by then.
 
 ## A block that commits after an outage keeps its time
 
@@ -24,6 +32,9 @@ Every later certificate proves an entry too. A client that reaches `f` nodes or 
 |---|---|
 | Refuse the receipt | No receipt could be fetched while most nodes are down, although its proof of inclusion is valid |
 | Require linked headers down to the entry's block, and refuse only otherwise | The likely fix. Nodes send them only within 250 ms of the certificate, so an honest receipt after an outage would be refused until they send longer chains |
+
+A second attempt, also on paper: the chain must hold in every honest case, or the last nodes of a disaster could serve no receipt. It is missing for an epoch's first block, across epochs, next to a loss, and on nodes of 0.8.0. At the peak
+it would also have hundreds of headers per group. And across an outage it proves nothing, by the argument above. The refusal would so cost true receipts, to exclude one that is true but late.
 
 Test: `known_issue_the_only_reachable_node_cannot_postdate_a_receipt`.
 
