@@ -38,3 +38,8 @@ The row `gateways=N` of `benchmarks/measure_envelopes.py`: N callers of one memb
 The caller's timer and the stream's writer had separate deadlines, and the caller's came first. So a failed HSM gave an unknown outcome, and the entry could
 still be signed afterwards. The writer now gets each caller's deadline, and a stage that both sides change under a lock decides who states the outcome.
 Ending a lookup at its first entry's deadline was rejected on paper: behind a backlog, each lookup would get a millisecond.
+
+## A known length after an unproved tail
+
+A review asked whether a writer of version 2 keeps a stream length that a recovery has dropped. By reading, it cannot give a wrong answer. A client that has a certificate of the dropped tail reports a fork, and every receipt and every renewal
+of [the epoch's lease](current-epoch.md) fetches one. That leaves a length that was looked up in the last second before the disaster. Nodes then have fewer entries, so that writer's lookups time out until its process restarts or the stream has grown again. That was not reproduced or changed.

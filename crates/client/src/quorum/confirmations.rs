@@ -81,6 +81,24 @@ impl Client {
         self.collect_confirmations(origin, length, required_count, attempt, record_answer).await
     }
 
+    /// Like [`Client::poll_known_voters`], and asks all voters at once, so that the faulty ones cannot delay it.
+    /// Returns early if too many requests fail.
+    pub(crate) async fn probe_all_voters<T, Attempt: Future<Output = Result<T, NodeError>>>(
+        &self,
+        origin: NodeId,
+        attempt: impl Fn(Node) -> Attempt,
+    ) {
+        let committee = self.cluster().get_committee();
+        let voters = committee.configuration().nodes.iter().filter(|voter| voter.id != origin);
+        let mut requests: FuturesUnordered<_> =
+            voters.map(|voter| self.retry_on_node(voter.id, &attempt)).collect();
+        let mut missing_count = count_required_answers(&committee, Some(origin));
+        while (1..=requests.len()).contains(&missing_count) {
+            missing_count -= usize::from(requests.next().await.is_some_and(|it| it.is_ok()));
+        }
+        self.close_surplus_channels_later();
+    }
+
     /// The nodes that [`Client::collect_answers`] would ask first. Returns `None` if `committee` has been replaced.
     pub(crate) fn select_witnesses(
         &self,

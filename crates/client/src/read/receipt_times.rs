@@ -154,12 +154,7 @@ impl Client {
             let _end_sender = end_sender;
             while is_in_use.swap(false, Ordering::Relaxed) {
                 let deadline = Instant::now() + MAX_CONFIRMATION_DURATION;
-                let request = client.poll_known_voters(
-                    Some(origin),
-                    AnswerLength::Long,
-                    Node::fetch_newest_certificate,
-                    |_, _| {},
-                );
+                let request = client.probe_all_voters(origin, Node::fetch_newest_certificate);
                 // An attempt that fails early leaves the next page to ask the nodes itself.
                 if timeout_at(deadline, request).await.is_ok() {
                     return;

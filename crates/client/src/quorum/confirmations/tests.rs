@@ -57,6 +57,23 @@ async fn a_dead_node_is_replaced_without_a_timeout() {
     assert_eq!(confirm_answer(&client, &[2, 3], &[]).await, (vec![1, 4], Duration::ZERO));
 }
 
+/// A receipt's time stands unconfirmed while a probe lasts.
+#[tokio::test(start_paused = true)]
+async fn no_silent_nodes_delay_a_probe_that_two_others_answer() {
+    for answering_ids in [&[1, 2][..], &[5, 6], &[0, 6]] {
+        let attempt = |node: Node| async move {
+            if !answering_ids.contains(&node.id.0) {
+                std::future::pending::<()>().await;
+            }
+            Ok(())
+        };
+        let client = build_client();
+        let probe = client.probe_all_voters(NodeId(0), attempt);
+        let result = tokio::time::timeout(CONFIRMATION_TIMEOUT / 2, probe).await;
+        assert_eq!(result.is_ok(), !answering_ids.contains(&0));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_that_another_client_has_found_faulty_is_not_asked() {
     let client = build_client();
