@@ -71,11 +71,24 @@ impl Client {
         {
             return Ok(KeyedWriter(state));
         }
+        let writer = self.start_keyed_writer(member_id)?;
+        writers.push((runtime_id, Arc::downgrade(&writer.0) as _));
+        Ok(writer)
+    }
+
+    /// A writer of its own for one list, whose keys name its indexes. From format version 3 on, it sends an entry only
+    /// behind all earlier ones, and none after one has failed. The caller must stop at an entry that fails at once.
+    #[doc(hidden)]
+    pub async fn open_key_list_writer(&self) -> Result<KeyedWriter, Error> {
+        let writer = self.start_keyed_writer(self.get_appending_member_id().await?)?;
+        writer.0.queue.record_progress(|queue| queue.keep_order());
+        Ok(writer)
+    }
+
+    fn start_keyed_writer(&self, member_id: MemberId) -> Result<KeyedWriter, Error> {
         let queue = driver::start_driver(self.clone(), member_id, allocate_task()?);
-        let state =
-            Arc::new(WriterState { queue, budget: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)) });
-        writers.push((runtime_id, Arc::downgrade(&state) as _));
-        Ok(KeyedWriter(state))
+        let budget = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
+        Ok(KeyedWriter(Arc::new(WriterState { queue, budget })))
     }
 }
 

@@ -39,6 +39,7 @@ pub(super) fn convert_outcome(
         Err(KeyError::NotSent) => {
             AppendError::from_possible_repeat(Rejection::NotSent(get_cause()))
         }
+        Err(KeyError::EarlierEntryFailed) => Rejection::EarlierEntryRejected.into(),
         Err(KeyError::KeyConflict { position }) => Rejection::KeyConflict { position }.into(),
         Err(KeyError::Inadmissible { violation, was_sent: false }) => {
             Rejection::from(violation).into()

@@ -1,7 +1,8 @@
 //! The keys `K`, `K/2`, `K/3` and so on of one `--idempotency-key`.
 //!
 //! They follow the order of the input. If a retry's list has changed, a committed payment can get an unused key.
-//! So no unused key is appended until the committed ones are known to have the same entries.
+//! So no unused key is appended until the committed ones are known to have the same entries. From format version 3 on,
+//! the list's writer also keeps its order, so that it leaves no unused key before a committed one.
 
 use std::ops::Range;
 
@@ -39,6 +40,17 @@ pub fn iter_keys(first: &Envelope, indexes: Range<u64>) -> impl Iterator<Item = 
 impl KeyList {
     pub fn new(client: &Client, envelope: &Envelope, entry_count: Option<u64>) -> Self {
         Self { client: client.clone(), envelope: envelope.clone(), committed: None, entry_count }
+    }
+
+    pub fn has_one_entry(&self) -> bool {
+        self.entry_count == Some(1)
+    }
+
+    /// How many entries may lack an outcome. The writer of format version 2 keeps no order, and the retry of a pipe
+    /// finds a committed key only among the [`PROBE_LENGTH`] after the previous one.
+    pub fn get_max_pending_count(&self) -> usize {
+        let has_order = self.client.cluster().get_committee().find_keyed_streams().is_some();
+        if has_order || self.entry_count.is_some() { usize::MAX } else { PROBE_LENGTH as usize }
     }
 
     /// Looks up at least `min_count` keys, and continues while the last ones have a committed one.

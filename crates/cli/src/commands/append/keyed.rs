@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, anyhow};
-use futures::future::Either;
+use futures::future::{Either, ready};
 use futures::{FutureExt, TryFutureExt};
 use nuvale_client::{
     Client, EntryIdentity, Envelope, InputCheck, InputError, KeyedEntry, KeyedRecord, KeyedWriter,
@@ -16,6 +16,7 @@ use nuvale_types::envelope::MAX_LABEL_BYTES;
 use nuvale_types::limits::MAX_ENTRY_BYTES;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
+use tokio::task::unconstrained;
 
 use super::input::{Input, Payload, is_regular_file};
 use super::key_list::{KeyList, build_envelope, iter_keys};
@@ -183,19 +184,18 @@ pub async fn queue_keyed_entries(
         if let Some(list) = &mut list {
             match list.follows_repeat(number - 1).await {
                 Ok(false) => {}
-                Ok(true) => {
-                    // The whole budget is free once every earlier entry has its outcome.
-                    drop(budget.acquire_many(MAX_PENDING_BYTES as u32).await);
-                    if has_failed.load(Ordering::Relaxed) {
-                        return;
-                    }
-                }
+                // The whole budget is free once every earlier entry has its outcome.
+                Ok(true) => drop(budget.acquire_many(MAX_PENDING_BYTES as u32).await),
                 Err(error) => return slot.send(Err(error)),
             }
         }
-        let cost = (payload.len() + ENTRY_OVERHEAD_BYTES) as u32;
+        let min_cost = list.as_ref().map_or(0, |it| MAX_PENDING_BYTES / it.get_max_pending_count());
+        let cost = (payload.len() + ENTRY_OVERHEAD_BYTES).max(min_cost) as u32;
         let permit =
             budget.clone().acquire_many_owned(cost).await.expect("the budget is never closed");
+        if list.is_some() && has_failed.load(Ordering::Relaxed) {
+            return;
+        }
         let repeats = repeats.clone();
         let count_repeat = move |KeyedEntry { entry, is_repeat }| {
             if is_repeat {
@@ -208,6 +208,11 @@ pub async fn queue_keyed_entries(
         let pending = writer.append_when_ready(&envelope, &payload).await;
         let has_failed = has_failed.clone();
         let pending = pending.inspect_err(move |_| has_failed.store(true, Ordering::Relaxed));
-        slot.send(Ok((Either::Right(pending.map_ok(count_repeat).boxed()), line_number, permit)));
+        let mut pending = pending.map_ok(count_repeat).boxed();
+        // The writer does not know an entry that it has not queued, so the next one must see that failure.
+        if let Some(outcome) = unconstrained(&mut pending).now_or_never() {
+            pending = ready(outcome).boxed();
+        }
+        slot.send(Ok((Either::Right(pending), line_number, permit)));
     }
 }

@@ -101,12 +101,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let result = session.client.check_envelope(&envelope).await;
     result.map_err(convert_append_error).context("nothing was appended")?;
     if records.is_some() || envelope.idempotency_key.is_some() {
-        let writer = session.client.open_keyed_writer().await?;
+        let mut writer = session.client.open_keyed_writer().await?;
         let (entries, list) = match records {
             Some(path) => (read_records(&session.client, path).await?, None),
             None => {
                 let (entries, list) =
                     number_entries(&session.client, &writer, input, envelope).await?;
+                if !list.has_one_entry() {
+                    writer = session.client.open_key_list_writer().await?;
+                }
                 (entries, Some(list))
             }
         };

@@ -4,6 +4,7 @@
 //! which they are absent. The voters check the later positions. An entry that the writer withdraws is looked up again.
 //! A key that is in use gets its outcome from the original entry.
 
+mod order;
 mod rounds;
 mod tally;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use nuvale_types::envelope::KeyDigest;
 use nuvale_types::{Digest, Position, Violation};
 use rand::SeedableRng;
 
+use self::order::Order;
 use self::rounds::Rounds;
 pub use self::tally::{KeyAnswer, KeyTally, KeyVerdict, get_min_read_size};
 use super::entry::{EntryError, ProvedEntry, QueuedEntry, WithdrawalCause};
@@ -81,6 +83,8 @@ pub enum KeyError {
     Unknown,
     /// This request has sent nothing. An earlier one may have committed the key.
     NotSent,
+    /// The same, after [`KeyQueue::keep_order`], because an earlier request has no receipt.
+    EarlierEntryFailed,
     /// The key belongs to an entry with other bytes, and no submission of this request can commit.
     KeyConflict { position: Position },
     /// The key is unused, and the current epoch does not admit the entry.
@@ -158,6 +162,7 @@ pub struct KeyQueue<Recipient, Proof> {
     appending: HashMap<u64, (KeyDigest, usize)>,
     appending_bytes: usize,
     rounds: Rounds,
+    order: Option<Order>,
     pacing: Pacing,
     random: Random,
     actions: VecDeque<KeyAction>,
@@ -174,6 +179,7 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
             appending: HashMap::default(),
             appending_bytes: 0,
             rounds: Rounds::default(),
+            order: None,
             pacing: Pacing::new(MIN_ROUND_INTERVAL, now),
             random: Random::seed_from_u64(random_seed),
             actions: VecDeque::new(),
@@ -331,6 +337,7 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
                 self.end_request(request_id, Err(request.get_failure()));
             }
             self.start_rounds(now);
+            self.release_group();
         }
         self.actions.pop_front()
     }
@@ -340,7 +347,7 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
     }
 
     pub fn get_wake_time(&self) -> Option<Timestamp> {
-        if !self.actions.is_empty() {
+        if !self.actions.is_empty() || self.has_due_group() {
             return Some(Timestamp::ZERO);
         }
         let deadline = self.find_next_expiry().map(|(_, request)| request.deadline);
@@ -357,6 +364,9 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
     fn end_request(&mut self, request_id: u64, outcome: Result<KeyedCommit<Proof>, KeyError>) {
         let Request { digest, recipient, stage, .. } =
             self.requests.remove(&request_id).expect("the request has no outcome");
+        if let Some(order) = &mut self.order {
+            order.record_end(request_id, outcome.is_err());
+        }
         // The writer must not get a key twice, so one that it still has stays active.
         if matches!(stage, Stage::LookingUp | Stage::Reading { .. }) {
             self.release_key(digest, outcome.as_ref().ok());

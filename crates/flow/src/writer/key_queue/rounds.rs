@@ -20,8 +20,8 @@ const MAX_ROUND_KEYS: usize = 512;
 const MAX_ROUND_BYTES: usize = 512 << 10;
 const MAX_ORDERED_ROUNDS: usize = 8;
 /// No round starts while the writer has this much, because a read version expires while its entry waits.
-const MAX_APPENDING_KEYS: usize = (1 << 16) - MAX_ORDERED_ROUNDS * MAX_ROUND_KEYS;
-const MAX_APPENDING_BYTES: usize = 4 << 20;
+pub(super) const MAX_APPENDING_KEYS: usize = (1 << 16) - MAX_ORDERED_ROUNDS * MAX_ROUND_KEYS;
+pub(super) const MAX_APPENDING_BYTES: usize = 4 << 20;
 /// A conflict skips a whole submission and its successors. So the entries of one retry are divided into this many
 /// submissions for each conflict that they have had, and those before the contested key commit.
 const SUBMISSIONS_PER_CONFLICT: usize = 4;
@@ -30,7 +30,7 @@ const MAX_RETRY_SUBMISSIONS: usize = 16;
 const MAX_DEADLINE_DELAY: Duration = Duration::from_millis(50);
 
 /// The ID of a request whose key is absent.
-type AbsentKey = (u64, Arc<ReadVersion>);
+pub(super) type AbsentKey = (u64, Arc<ReadVersion>);
 
 struct Round {
     lookup_id: u64,
@@ -290,7 +290,11 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
     }
 
     /// Entries with more conflicts come first. Their competitors have committed by then, and newer keys cannot stop them.
-    fn append_entries(&mut self, absent: Vec<AbsentKey>) {
+    fn append_entries(&mut self, mut absent: Vec<AbsentKey>) {
+        if let Some(order) = &mut self.order {
+            absent.retain(|(request_id, _)| self.requests.contains_key(request_id));
+            return order.hold_keys(absent);
+        }
         let add_count = |key: AbsentKey| Some((self.requests.get(&key.0)?.conflict_count, key));
         let mut absent = Vec::from_iter(absent.into_iter().filter_map(add_count));
         absent.sort_by_key(|(conflict_count, _)| Reverse(*conflict_count));

@@ -382,3 +382,59 @@ fn no_key_starves_while_another_gateway_wins_half_of_all_keys() {
         |(key, outcome): &KeyOutcome<u32, ()>| outcome.is_ok() && *key < 49 * KEYS_PER_ROUND;
     assert!(harness.outcomes.iter().all(is_correct));
 }
+
+fn start_ordered_list(key_count: u32) -> Harness {
+    let mut harness = Harness::new();
+    harness.queue.keep_order();
+    harness.push_keys(0..key_count);
+    harness
+}
+
+fn list_sent_ids(harness: &Harness) -> Vec<u64> {
+    harness.entries.iter().map(|entry| entry.recipient.unwrap()).collect()
+}
+
+/// An earlier attempt with other entries commits the first key while this list is in flight.
+#[test]
+fn an_ordered_list_sends_nothing_after_an_entry_with_a_conflict() {
+    let mut harness = start_ordered_list(3);
+    harness.answer_unanimously(LookupKind::Minimal, 10, None);
+    assert_eq!(list_sent_ids(&harness), [1, 2, 3]);
+    harness.push_keys([3]);
+    harness.answer_unanimously(LookupKind::Minimal, 10, None);
+    harness.withdraw_entries(WithdrawalCause::KeyConflict);
+    harness.answer_unanimously(LookupKind::Minimal, 20, Some(15));
+    harness.supply_original("other".into());
+    harness.answer_unanimously(LookupKind::Confirmed, 20, Some(15));
+    assert!(harness.entries.is_empty() && harness.queue.is_empty());
+    let conflict = KeyError::KeyConflict { position: Position(15) };
+    let expected = [conflict, KeyError::Unknown, KeyError::Unknown, KeyError::EarlierEntryFailed];
+    assert_eq!(expected.map(|_| harness.take_error()), expected);
+}
+
+#[test]
+fn an_ordered_list_continues_in_order_after_an_equal_original() {
+    let mut harness = start_ordered_list(50);
+    harness.answer_unanimously(LookupKind::Minimal, 10, None);
+    harness.withdraw_entries(WithdrawalCause::KeyConflict);
+    harness.answer_unanimously(LookupKind::Minimal, 20, Some(15));
+    assert!(harness.entries.is_empty());
+    harness.supply_original(harness.encode_entry(0));
+    assert_eq!(list_sent_ids(&harness), Vec::from_iter(2..=50));
+}
+
+#[test]
+fn an_ordered_list_sends_nothing_after_an_entry_that_has_timed_out() {
+    let mut harness = start_ordered_list(1);
+    harness.now = DEADLINE;
+    harness.lookups.clear();
+    harness.poll_queue();
+    assert_eq!(harness.take_error(), KeyError::NotSent);
+    let stored = harness.encode_entry(1);
+    harness.queue.push_request(compute_digest(1), stored, 2 * DEADLINE, 1, harness.now);
+    harness.poll_queue();
+    harness.queue.handle_lookup_end(1, false, harness.now);
+    harness.answer_unanimously(LookupKind::Minimal, 10, None);
+    assert!(harness.entries.is_empty());
+    assert_eq!(harness.take_error(), KeyError::EarlierEntryFailed);
+}
