@@ -175,22 +175,29 @@ impl Client {
                 min_size: min_size.max(get_min_read_size(&committee, known_size)),
                 wait_ms: CATCH_UP_WAIT.as_millis() as u32,
             };
+            let (tally, mut node_ids) = (Mutex::new(KeyTally::new(committee.clone())), Vec::new());
             let fetch_answer = |node: Node| async {
                 let node_id = node.id;
-                let result = node.fetch_last_uses(&committee, request.clone()).await;
-                let cause = match &result {
-                    Err(error @ NodeError::Unavailable(_)) => error.clone(),
-                    Ok(answer) if !answer.unknown_key_indexes.is_empty() => NodeError::Unavailable(
-                        "its index does not cover the key's retention period".into(),
-                    ),
-                    _ => return result,
+                let cause = match node.fetch_last_uses(&committee, request.clone()).await {
+                    Err(error @ NodeError::Unavailable(_)) => error,
+                    // It counts for the other keys. The node is asked again, because it may be loading its index.
+                    Ok(answer) if !answer.unknown_key_indexes.is_empty() => {
+                        let cause = NodeError::Unavailable(
+                            "its index does not cover the key's retention period".into(),
+                        );
+                        record_failure(self.build_timeout_error(node_id, cause.clone()));
+                        let mut tally = tally.lock();
+                        tally.record_answer(node_id, answer.clone());
+                        return if handle_answer(&tally) { Ok(answer) } else { Err(cause) };
+                    }
+                    result => return result,
                 };
-                record_failure(self.build_timeout_error(node_id, cause));
-                result
+                record_failure(self.build_timeout_error(node_id, cause.clone()));
+                Err(cause)
             };
-            let (mut tally, mut node_ids) = (KeyTally::new(committee.clone()), Vec::new());
             let max_faulty = committee.quorums().max_faulty;
             let record_answer = |node_id, answer| {
+                let mut tally = tally.lock();
                 tally.record_answer(node_id, answer);
                 node_ids.push(node_id);
                 if !handle_answer(&tally) {
@@ -209,7 +216,7 @@ impl Client {
             };
             let answers = self.collect_lookup_answers(max_faulty + 1, fetch_answer, record_answer);
             match self.run_in_epoch(committee.epoch(), answers).await {
-                Some(Ok(())) => return Ok(tally),
+                Some(Ok(())) => return Ok(tally.into_inner()),
                 Some(Err(error)) if self.cluster().get_newest_epoch() == committee.epoch() => {
                     return Err(error);
                 }

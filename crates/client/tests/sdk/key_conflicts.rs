@@ -310,6 +310,24 @@ async fn lookups_wait_for_nodes_that_are_loading_their_indexes() {
 }
 
 #[tokio::test]
+async fn a_silent_node_does_not_keep_a_lookup_from_asking_the_loading_ones_again() {
+    let mock = start_mock(4).await;
+    commit_keys(&mock, 0..1);
+    mock.set_all_behaviors(&Behavior::LackKeyIndex);
+    mock.set_behavior(3, Behavior::WithholdKeyAnswers);
+    let writer = open_writer(&mock).await;
+    let load_indexes = async {
+        // More than a minimal and an exhaustive lookup can send.
+        while mock.count_key_lookups() < 12 {
+            sleep(Duration::from_millis(5)).await;
+        }
+        (0..3).for_each(|node_id| mock.set_behavior(node_id, Behavior::Honest));
+    };
+    let repeat = async { tokio::join!(repeat_keys(&writer, 0..1), load_indexes) };
+    tokio::time::timeout(Duration::from_secs(120), repeat).await.expect("the lookup has stalled");
+}
+
+#[tokio::test]
 async fn a_key_that_another_writer_commits_gets_its_receipt_while_the_member_is_refused() {
     let mock = start_mock(4).await;
     mock.set_all_behaviors(&Behavior::Refuse(RefusalReason::Overloaded));

@@ -61,8 +61,10 @@ impl KeyTally {
         &self.committee
     }
 
-    /// Ignores all but the first answer of each voter, and a size from before the epoch.
+    /// Replaces the voter's earlier answer if that has unknown keys, and otherwise keeps it. Ignores a size from before
+    /// the epoch.
     pub fn record_answer(&mut self, node_id: NodeId, answer: KeyAnswer) {
+        self.answers.retain(|(id, it)| *id != node_id || it.unknown_key_indexes.is_empty());
         if self.committee.get_voter(node_id).is_ok()
             && self.answers.iter().all(|(id, _)| *id != node_id)
             && answer.size >= self.committee.genesis_block().checkpoint.size
