@@ -35,4 +35,6 @@ Proposals, echoes, reports and view starts are not spooled, because P5 concerns 
 ## Cost
 
 By calculation, at most 50 writes and flushes per second, and about 130 bytes per received vote: 1 MB/s with 7 nodes and 500 blocks per second. The consensus thread copies each vote once more.
+In one run of a debug build with 7 nodes at 3,000 appends/s, on an overloaded machine, the thread of each of three nodes made 42 writes and 110 to 120 KB per second, with 9 ms of CPU time.
+The counter's witness made about 115 writes per second there. An idle node made none in 5 s. The effect on latency was not measured.
 A start reads up to 16 MiB, and the statement thread then reads one header per spooled height. Timed simulations omit the spool.

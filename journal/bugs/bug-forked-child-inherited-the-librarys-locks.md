@@ -10,4 +10,4 @@
 
 **Cost:** A fork waits for the running signatures, and for 3 s if one hangs. Its child can then still hang.
 
-**Test:** `test_a_fork_waits_for_a_running_signature`.
+**Test:** `test_a_fork_waits_for_a_running_signature`. In the case that found it, all 80 children now succeed.

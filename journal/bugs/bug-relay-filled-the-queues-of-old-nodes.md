@@ -12,4 +12,6 @@
 
 **Cost:** Each page is encoded once per peer, and a stall holds up to 20 MB more.
 
+**On real processes,** two of four nodes ran 0.8.0, all stores hung, and each node was paused in turn. Appends stopped in the eighth turn before the fix, and in none of 16 with it, in one run each.
+
 **Tests:** `a_peer_gets_no_relayed_page_until_it_has_answered_the_previous_one` and `a_long_stall_keeps_one_committed_vote_per_view_for_a_new_peer`.

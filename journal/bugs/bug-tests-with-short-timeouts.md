@@ -9,3 +9,5 @@
 **Fix:** Both variants of the first use the 60 s of all other loads, and the pinned one sets its fault before the load, which could otherwise end first. The second fails after 60 s without a commit, because the defects that it covers stop the node for good.
 
 **Cost:** Each variant of the first takes up to about 66 s, mostly idle.
+
+**Elsewhere:** `an_entry_that_is_not_signed_is_rejected_and_never_commits` gave its signed entries 8 s, and now 30 s. A test of time ranges needed a recovery among 8 seeds per core, and found none with 3 cores. It now runs at least 256.

@@ -89,7 +89,8 @@ async fn entries_share_the_signatures_of_a_slow_key_and_keep_their_order() {
 #[tokio::test]
 async fn an_entry_that_is_not_signed_is_rejected_and_never_commits() {
     let cluster = TestCluster::start(4).await;
-    let (client, behavior, _) = create_client(&cluster, Duration::from_secs(8));
+    // Each unsigned entry waits for all of it. The signed ones need it on a loaded machine.
+    let (client, behavior, _) = create_client(&cluster, Duration::from_secs(30));
     let writer = client.open_stream(StreamId(0), StreamOptions::default()).await.unwrap();
     let faults = [
         (Behavior::Fail, "the token was removed"),
