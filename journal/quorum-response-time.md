@@ -38,6 +38,8 @@ Added: the probe, the multiple of its result, the result's lifetime, the first p
 | Two nodes are silent, and a third one's counter hangs for 5 minutes | | No view fails, so no extension is left |
 | Seven nodes on `measured`, 2 s at five times the peak | 4 timeouts, 1 leader change | None |
 
+A leader of 31 slow machines that adds 60 ms was listed as staying. It is replaced within 1.2 s in seven runs, with three seeds and 2% to 100% of the peak. The one run of the earlier build replaced it too, so this change may not be the cause.
+
 ## What remains, and why
 
 Faulty nodes that respond to probes and do not vote still hide a slow disk, and a faulty leader that responds still inherits the extension of an outage that probes did not show. Both are one dilemma. Take seven nodes, of which H1 to H3 are honest and fast:
@@ -64,9 +66,10 @@ Both cases need more than `f` nodes that are faulty or slow at once.
 
 ## Wrong guesses
 
-- **That a restarted node missed its target on a padded link because the others no longer timed out in advance.** That was half of it. The node also had no round trip to any peer, so its padded probes underestimated its link for 5 s, and it deferred a fetch.
+- **That a restarted node missed its target on a padded link because the others no longer timed out in advance.** Counting probes for R3 did not fix it. The node also had no round trip to any peer, so its padded probes underestimated its link for 5 s, and it deferred a fetch.
   It now takes that round trip from the first probe of each connection.
-- **That suspensions could go.** `abuse-rejoins` then reaches its own turn with every record.
+- **That B6 could end the view of an `enclave-only` ledger with only a majority.** A view ends only on a quorum's timeouts. Such a ledger stops after 64 blocks anyway, because `prepared` needs a quorum too.
+- **That suspensions could go.** An earlier measurement of `abuse-rejoins` without them had ten times the p99, so a rejoin record still skips failed leaders.
 
 ## Blocks that take over 10 s
 

@@ -55,10 +55,8 @@ All are from reading, unless they have a figure.
 
 | Area | Lead |
 |---|---|
-| Leaders | Passing through a skipped view can suspend a leader that nobody has judged. A lag of over 64 blocks resets the watchdog. With 300 ms on every link, a nearly idle ledger changed its view 5 to 9 times in 15 s |
-| `enclave-only` | With only a majority, B6 may now end its leader's view |
+| Times | A leader that alternates backdated empty blocks with anchors adds a run to the time index per anchor, and each time query copies all runs |
 | Large clusters | The timed simulation shows slow returns with 7 and 31 nodes. With 100 nodes at a tenth of the peak it failed no append, so that fault has no test |
-| Peers | The batches of an unrequested `CommittedPage` are still decoded |
 | Catch-up | Its threads have a low priority, and one wiped node did not catch up in 60 s on saturated cores. Compare with 0.8.0 |
 | Evidence | `StoreEvidence` and `StoreEpochs` block the consensus thread on a full disk, which also stops the relay of statements |
 | Epochs | The counts of `f + 1` in the audit's failover and in `status` do not confirm the epoch. A found key needs no confirmation, so a repeat could get its receipt without a quorum |

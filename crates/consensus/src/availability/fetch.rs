@@ -202,7 +202,7 @@ fn get_fetch_delay(demand: &Demand, is_congested: bool, settings: &Settings) -> 
     };
     let adapted = (demand.commit_latency / 2)
         .max(overtaking_time)
-        .min(2 * settings.min_view_timeout)
+        .min(settings.get_max_fetch_delay())
         .max(settings.retry_interval * u32::from(is_congested));
     if demand.has_view_started { settings.fetch_delay.max(adapted) } else { Duration::ZERO }
 }

@@ -423,7 +423,8 @@ impl Availability {
         // The search runs once per scan.
         if config.settings.vote_routing != VoteRouting::All && self.scanned_at == environment.now()
         {
-            let timeout = config.settings.fetch_delay.max(demand.commit_latency / 2);
+            let timeout = (demand.commit_latency / 2).min(config.settings.get_max_fetch_delay());
+            let timeout = timeout.max(config.settings.fetch_delay);
             let losses = batch_requests.duplicates.take_lost_batches(timeout, environment.now());
             for (origin, digest) in losses {
                 environment.outbox.send(origin, Message::LostBatch(digest));

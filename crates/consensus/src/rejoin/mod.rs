@@ -44,6 +44,8 @@ pub(crate) struct Context<'replica> {
     pub has_committed_in_view: bool,
     /// Whether more than `f` nodes have timed out for `view` or send probes (V1), so the ledger is not merely idle.
     pub is_view_failing: bool,
+    /// Whether the enclave has yet to answer a request for its counter.
+    pub is_counter_busy: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -398,6 +400,8 @@ impl Rejoin {
         let is_view_usable = self.is_above_view_bound(context.view);
         let named_view = match &mut self.record {
             Some(own) if !own.is_committed => return own.repeat_if_due(context),
+            // A new view would not help an enclave that hangs.
+            Some(_) if context.is_counter_busy => return None,
             Some(own) if needs_vote && own.is_successor_due(context) => context.view,
             // The record's own block may be all that the node needs for a vote.
             None if needs_vote && !is_view_usable => context.view,

@@ -51,6 +51,7 @@ impl Surroundings {
             is_far_behind: false,
             is_view_failing: self.is_view_failing,
             has_committed_in_view: true,
+            is_counter_busy: false,
         }
     }
 }

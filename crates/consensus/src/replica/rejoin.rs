@@ -18,7 +18,7 @@ const MAX_STATEMENTS_PER_REPLY: usize = 4;
 
 impl Replica {
     fn borrow_rejoin(&mut self) -> (&mut Rejoin, Context<'_>, &Witness) {
-        let chain = self.core.chain();
+        let (chain, [_, counter_writes]) = (self.core.chain(), self.core.count_writes());
         let context = Context {
             now: self.environment.now(),
             config: &self.config,
@@ -31,6 +31,7 @@ impl Replica {
             is_far_behind: chain.is_far_behind() || self.is_epoch_terminated(),
             is_view_failing: self.pacemaker.is_view_failing(self.environment.now()),
             has_committed_in_view: self.core.has_committed_in_view(),
+            is_counter_busy: counter_writes.completed < counter_writes.requested,
         };
         (&mut self.rejoin, context, &self.witness)
     }

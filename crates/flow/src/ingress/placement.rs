@@ -26,6 +26,8 @@ const PERIODS_PER_SUGGESTION: usize = 3;
 const BATCH_INTERVAL_PER_ORIGIN: Duration = Duration::from_micros(200);
 /// It lengthens the interval only while the quorum waits for slow machines, whose limit is packets.
 const BATCHES_PER_LATENCY: u32 = 5;
+/// The interval adds to the latency that it follows, so it needs a constant cap.
+const MAX_SCALED_BATCH_INTERVAL: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Copy, Default)]
 struct NodeLoad {
@@ -81,7 +83,7 @@ impl Placement {
     pub fn get_batch_interval(&self, own_id: NodeId, commit_latency: Duration) -> Duration {
         let other_count = self.origin_count.saturating_sub(self.ingress_ids.len());
         let scaled = commit_latency / BATCHES_PER_LATENCY * u32::from(!self.ingress_ids.is_empty());
-        scaled.max(
+        scaled.min(MAX_SCALED_BATCH_INTERVAL).max(
             BATCH_INTERVAL_PER_ORIGIN * other_count as u32 * u32::from(self.is_redirecting(own_id)),
         )
     }

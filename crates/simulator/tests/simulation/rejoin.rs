@@ -377,3 +377,15 @@ fn a_counter_rollback_directly_after_a_crash_names_no_node() {
         assert_eq!(is_named_after_counter_rollback(Duration::ZERO, seed), Ok(false));
     }
 }
+
+#[test]
+fn a_restarted_node_whose_counter_hangs_ends_no_further_view() -> Result<(), Violation> {
+    let (mut simulation, hosts) = start_default_cluster()?;
+    simulation.set_counter_channel_delay(hosts[5], Duration::from_secs(60));
+    simulation.restart_host(hosts[5]);
+    simulation.run_for(Duration::from_secs(2))?;
+    let view = simulation.get_status(hosts[0]).view;
+    simulation.run_for(Duration::from_secs(30))?;
+    assert_eq!(simulation.get_status(hosts[0]).view, view);
+    Ok(())
+}

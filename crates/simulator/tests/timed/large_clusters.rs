@@ -90,6 +90,18 @@ fn a_leader_of_31_nodes_that_holds_batches_for_60_ms_is_replaced() {
 }
 
 #[test]
+fn a_leader_of_31_slow_machines_that_holds_batches_for_60_ms_is_replaced() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let profile = Profile::load(&directory.join("profiles/measured.toml")).unwrap();
+    let mut workload = Workload::load(&directory.join("peak.toml"), 0.02).unwrap();
+    (workload.phases[0].duration_s, workload.phases[1].duration_s) = (1.0, 3.0);
+    let step = r#"at_s = 1, action = "behavior", behavior = "slow-leader", nodes = ["leader"]"#;
+    let faults = FaultSchedule::parse(&format!("steps = [{{ {step} }}]")).unwrap();
+    let report = Simulation { faults, ..Simulation::new(profile, workload, 31) }.run().unwrap();
+    assert_eq!(list_leader_faults(&report).last(), Some(&false), "{report}");
+}
+
+#[test]
 fn one_leader_change_passes_33_dead_leaders_within_300_ms() {
     let nodes: Vec<_> = (0..33).map(|offset| format!("leader+{offset}")).collect();
     let report = run_cluster(100, 0.5, &[&format!(r#"action = "kill", nodes = {nodes:?}"#)]);
