@@ -133,6 +133,23 @@ fn a_discard_removes_the_conflicting_members_and_charges_nobody() {
 }
 
 #[test]
+fn two_members_conflicts_make_only_one_batch_of_another_member_useless() {
+    let mut world = World::start_with_used_keys();
+    for round in 0..3 {
+        for member_id in 0..2 {
+            world.send_chain(get_keyed_stream(member_id, round), &[list_keys("used", "a", 50)]);
+        }
+        let innocent = world.send_chain(get_keyed_stream(2, 0), &[vec![round.to_string()]]);
+        let mut batches = world.take_batches();
+        assert_eq!(batches[0].submissions().contains(&innocent[0]), round == 0);
+        world.discard_batch(&batches.remove(0));
+        batches.extend(world.take_batches());
+        assert_eq!(batches[0].submissions(), innocent);
+        world.commit_batches(batches);
+    }
+}
+
+#[test]
 fn a_conflict_within_a_discarded_batch_is_no_key_conflict_yet() {
     let mut world = World::start_with_used_keys();
     let first = world.send_chain(get_keyed_stream(0, 0), &[list_keys("new", "a", 1)]);

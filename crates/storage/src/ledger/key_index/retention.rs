@@ -14,6 +14,8 @@ const DAY_MS: i64 = 24 * 3600 * 1000;
 const KEY_RETENTION_MS: i64 = 8 * DAY_MS;
 /// A larger difference between consecutive block times counts as zero. An idle ledger commits every minute (B6).
 const MAX_COUNTED_INTERVAL_MS: u64 = 10 * 60 * 1000;
+/// In the ledger's time. Each scan copies the runs of the time index.
+const MIN_SCAN_INTERVAL_MS: u64 = 60 * 1000;
 
 /// A block with a final time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -93,6 +95,10 @@ impl Ledger {
     /// Reads the blocks that follow the last sample. Only one thread calls it, once the runs are loaded.
     pub(super) fn update_retention(&self) -> Result<(), StorageError> {
         let last_sample = self.keys.retention.read().samples.last().copied();
+        let time_ms = self.get_certificate().map_or(0, |it| it.header.timestamp_ms);
+        if last_sample.is_some_and(|it| it.time_ms.abs_diff(time_ms) < MIN_SCAN_INTERVAL_MS) {
+            return Ok(());
+        }
         let samples = self.get_reader().read_samples(last_sample, self.get_retention_start())?;
         self.keys.retention.write().add_samples(&samples);
         Ok(())
