@@ -17,9 +17,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tonic::Status;
 
 use super::call::Call;
-use super::times::{BLOCK_REQUEST_INTERVAL, NEXT_COMMIT_TIMEOUT};
 use crate::events::EventSender;
 
+/// B6, T1 and C13.
+pub(super) const BLOCK_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const NEXT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_PAGE_BYTES: usize = 4 << 20;
 

@@ -14,19 +14,16 @@ use tokio::time::{Instant, sleep};
 use tonic::Status;
 
 use super::call::{Call, get_wait};
-use super::commit_proofs::CommitProver;
+use super::commit_proofs::{BLOCK_REQUEST_INTERVAL, CommitProver, NEXT_COMMIT_TIMEOUT};
 use crate::events::EventSender;
 
 const MAX_RESPONSE_BYTES: usize = 256 << 10;
 /// How often a call tests whether its time range is complete.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-pub(super) const NEXT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node whose clock is ahead of the leader's waits this long for a block with its own time.
 const CURRENT_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A close and an anchor (B5) may take longer than the `wait_ms` that suffices for a node to catch up.
 const MIN_WAIT: Duration = Duration::from_millis(600);
-/// B6 and T1.
-pub(super) const BLOCK_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 
 /// B6: asks the replica for a block, at a rate that no client can raise. The replica limits closes (T1).
 pub struct BlockRequester {
