@@ -2,6 +2,7 @@
 //! the authenticity of each entry and the completeness of each inbox.
 
 mod certificates;
+mod download;
 mod inboxes;
 mod observations;
 mod scan;

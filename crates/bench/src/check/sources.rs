@@ -1,28 +1,27 @@
 //! Reads the ledger and the evidence from running nodes and from data directories.
 
 use std::collections::BTreeSet;
-use std::error::Error;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use nuvale_api::files::{ClusterDirectory, read_key_file};
 use nuvale_client::{Client, ClientOptions, Cluster};
 use nuvale_execution::LogRecord;
-use nuvale_storage::{
-    LogItem, LogOffset, LogReader, StoredBlock, read_stored_evidence, read_unlogged_blocks,
-};
+use nuvale_storage::{LogItem, LogOffset, LogReader, read_stored_evidence, read_unlogged_blocks};
 use nuvale_types::{Committee, Evidence, Height, NodeId, Position, VerifiedCertificate};
+use rand::seq::SliceRandom;
 use rayon::prelude::*;
+use tokio::runtime::Runtime;
 
+use super::download::{Download, SourceError};
 use super::{ClusterState, LedgerScan, LedgerSummary, Observations};
 use crate::BenchError;
 
 /// The limit for one request to one node.
 const NODE_TIMEOUT: Duration = Duration::from_secs(3);
-
-type SourceError = Box<dyn Error + Send + Sync>;
+/// The limit for one page of blocks. A timeout restarts the whole replay at another node.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Where the checker finds the nodes' state.
 pub struct Sources<'check> {
@@ -37,7 +36,7 @@ pub struct Sources<'check> {
 struct RunningNode {
     node_id: NodeId,
     /// Pinned to the node, and with its own checkpoints, so that a fork cannot make it fail.
-    client: Client,
+    page_client: Client,
     certificate: VerifiedCertificate,
     evidence: Vec<Evidence>,
 }
@@ -46,7 +45,7 @@ impl Sources<'_> {
     /// Replays the ledgers of running nodes, longest first, and then all data directories, until
     /// everything that the clients were shown is found.
     pub fn collect_cluster_state(&self) -> Result<ClusterState, BenchError> {
-        let runtime = tokio::runtime::Runtime::new().map_err(BenchError::Thread)?;
+        let runtime = Runtime::new().map_err(BenchError::Thread)?;
         let cluster = Cluster::open(self.directory.get_cluster_file())?;
         let running_nodes = runtime.block_on(self.find_running_nodes(&cluster))?;
         let mut node_certificates: Vec<_> =
@@ -56,7 +55,7 @@ impl Sources<'_> {
             if self.is_sufficient(ledger.as_ref()) {
                 break;
             }
-            let result = runtime.block_on(self.scan_running_node(node));
+            let result = self.scan_running_node(&runtime, node);
             let copy = self.report_scan(&format!("node {}", node.node_id), result);
             ledger = ledger.into_iter().chain(copy).reduce(LedgerSummary::combine);
         }
@@ -89,47 +88,48 @@ impl Sources<'_> {
     /// The nodes that serve reads, longest ledger first.
     async fn find_running_nodes(&self, cluster: &Cluster) -> Result<Vec<RunningNode>, BenchError> {
         let key = read_key_file(self.directory.get_auditor_key_file())?;
-        let build_client = |pinned_node| {
-            let options =
-                ClientOptions { pinned_node, timeout: NODE_TIMEOUT, ..ClientOptions::default() };
+        let build_client = |pinned_node, timeout| {
+            let options = ClientOptions { pinned_node, timeout, ..ClientOptions::default() };
             Client::new(cluster.clone(), key.clone(), options)
         };
         let query_node = async |node_id| {
-            let client = build_client(Some(node_id));
+            let client = build_client(Some(node_id), NODE_TIMEOUT);
             let certificate = client.read(Position(0), 0, 0).await.ok()?.certificate;
             let verified = client.get_evidence().await.into_iter().flatten();
             let evidence = verified.map(|evidence| Evidence::clone(&evidence)).collect();
-            Some(RunningNode { node_id, client, certificate, evidence })
+            let page_client = build_client(Some(node_id), PAGE_TIMEOUT);
+            Some(RunningNode { node_id, page_client, certificate, evidence })
         };
-        let reports = build_client(None).get_status().await;
+        let reports = build_client(None, NODE_TIMEOUT).get_status().await;
         let queries = reports
             .iter()
             .filter(|report| report.status.is_ok())
             .map(|report| query_node(report.node_id));
         let mut nodes: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
+        // Concurrent checks would otherwise share the link of the first node.
+        nodes.shuffle(&mut rand::rng());
         nodes.sort_by_key(|node| std::cmp::Reverse(node.certificate.checkpoint().size));
         Ok(nodes)
     }
 
-    async fn scan_running_node(&self, node: &RunningNode) -> Result<LedgerSummary, SourceError> {
+    fn scan_running_node(
+        &self,
+        runtime: &Runtime,
+        node: &RunningNode,
+    ) -> Result<LedgerSummary, SourceError> {
         let mut scan = LedgerScan::new(self.observations, self.genesis.clone());
-        let (mut epoch, mut height) = (self.genesis.epoch(), Height(1));
-        while scan.state().tip().checkpoint.size < node.certificate.checkpoint().size {
-            let page = node.client.read_blocks(epoch, height, 0).await?;
-            let block_count = page.blocks.len() as u64;
-            for (block, batches) in page.blocks {
-                let full_block = StoredBlock { block, batches }.hash_batches()?;
-                scan.push_record(LogRecord::Block(Arc::new(full_block)))?;
-            }
-            if let Some(certificate) = page.certificate {
-                scan.push_record(LogRecord::Certificate(certificate.as_shared().clone()))?;
-            }
-            if scan.state().committee().epoch() > epoch {
-                (epoch, height) = (epoch.next(), Height(1));
-            } else if block_count > 0 {
-                height.0 += block_count;
-            } else {
-                return Err(format!("it serves no block at height {height}").into());
+        let is_complete = |scan: &LedgerScan| {
+            scan.state().tip().checkpoint.size >= node.certificate.checkpoint().size
+        };
+        while !is_complete(&scan) {
+            let epoch = scan.state().committee().epoch();
+            let mut pages = Download::start(runtime, node.page_client.clone(), epoch, Height(1));
+            while !is_complete(&scan) && scan.state().committee().epoch() == epoch {
+                let Some(records) = pages.next() else {
+                    let height = scan.state().tip().height;
+                    return Err(format!("it serves no commit above height {height}").into());
+                };
+                records?.into_iter().try_for_each(|record| scan.push_record(record))?;
             }
         }
         Ok(scan.finish())
