@@ -21,7 +21,11 @@ impl Environment {
     pub fn new(node_id: NodeId, epoch: Epoch, now: Timestamp) -> Self {
         Self {
             timers: Timers::new(now),
-            peers: ConnectedPeers { node_id, connected: BTreeSet::new() },
+            peers: ConnectedPeers {
+                node_id,
+                connected: BTreeSet::new(),
+                catching_up: BTreeSet::new(),
+            },
             outbox: Outbox::new(epoch),
             clock: ClusterClock::default(),
         }
@@ -41,14 +45,29 @@ impl Environment {
 pub(crate) struct ConnectedPeers {
     node_id: NodeId,
     connected: BTreeSet<NodeId>,
+    /// The peers that have paused their live traffic. They neither vote nor relay.
+    catching_up: BTreeSet<NodeId>,
 }
 
 impl ConnectedPeers {
     pub fn set_connected(&mut self, peer: NodeId, is_connected: bool) {
+        self.catching_up.remove(&peer);
         match is_connected {
             true => self.connected.insert(peer),
             false => self.connected.remove(&peer),
         };
+    }
+
+    pub fn set_catching_up(&mut self, peer: NodeId, is_catching_up: bool) {
+        match is_catching_up {
+            true => self.catching_up.insert(peer),
+            false => self.catching_up.remove(&peer),
+        };
+    }
+
+    /// Whether `peer` is connected, and does not say that it is catching up.
+    pub fn is_current(&self, peer: NodeId) -> bool {
+        self.contains(peer) && !self.catching_up.contains(&peer)
     }
 
     pub fn contains(&self, peer: NodeId) -> bool {
@@ -57,6 +76,12 @@ impl ConnectedPeers {
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = NodeId> {
         self.connected.iter().copied()
+    }
+
+    /// Starts after this node's ID, so that nodes which take the first few spread their load.
+    pub fn list_in_own_order(&self) -> Vec<NodeId> {
+        let (lower, higher) = (..self.node_id, self.node_id..);
+        self.connected.range(higher).chain(self.connected.range(lower)).copied().collect()
     }
 
     /// The peer to ask at attempt number `attempt`: `preferred` first, then each peer in turn.

@@ -76,6 +76,10 @@ fn get_memory_bytes(batch: &Batch) -> usize {
 }
 
 impl Pool {
+    pub fn exceeds_retired_limit(&self) -> bool {
+        self.uncommitted_bytes() > MAX_RETIRED_BYTES
+    }
+
     pub fn uncommitted_bytes(&self) -> usize {
         self.uncommitted_bytes
     }

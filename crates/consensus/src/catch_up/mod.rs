@@ -4,11 +4,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use nuvale_flow::peer::Roles;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Header, Height, NodeId};
 
 use crate::core::{Chain, get_ref_key};
-use crate::environment::Environment;
+use crate::environment::{ConnectedPeers, Environment};
 use crate::transfer::{BlockFetcher, FetchedCommit, measure_item};
 use crate::{BlockPage, Message, PageBlock, Settings, Timestamp};
 
@@ -26,6 +27,9 @@ pub(crate) struct CatchUpInputs {
     pub commit_latency: Duration,
     /// The missing batches may be queued on the link, where a transfer would add copies.
     pub is_waiting_for_link: bool,
+    /// The batches that wait here exceed those that peers keep after a commit. If this node lacks a committed
+    /// one, a fetch cannot bring it.
+    pub has_long_backlog: bool,
     /// J3: the node expects a snapshot.
     pub is_suspended: bool,
 }
@@ -103,6 +107,7 @@ impl CatchUp {
     pub fn request_blocks(
         &mut self,
         inputs: CatchUpInputs,
+        roles: &Roles,
         settings: &Settings,
         chain: &Chain,
         environment: &mut Environment,
@@ -119,14 +124,17 @@ impl CatchUp {
         self.request_certificate(inputs, settings, environment);
         let certified_height =
             inputs.recovered_height.map_or(chain.get_certified_height(), |height| height.next());
-        let stall_timeout =
-            settings.retry_interval.max(2 * inputs.commit_latency.min(settings.max_view_timeout));
-        self.stall.take_if(|_| inputs.is_waiting_for_link);
+        let mut stall_timeout = settings.retry_interval;
+        if !inputs.has_long_backlog {
+            stall_timeout =
+                stall_timeout.max(2 * inputs.commit_latency.min(settings.max_view_timeout));
+            self.stall.take_if(|_| inputs.is_waiting_for_link);
+        }
         self.start_transfer(certified_height, stall_timeout, chain, now);
 
         let is_transferring = self.is_transferring(chain);
         if is_transferring {
-            self.request_pages(certified_height, settings, chain, environment);
+            self.request_pages(certified_height, roles, settings, chain, environment);
         } else if now >= self.pause_at {
             self.fetcher = None;
         }
@@ -216,6 +224,7 @@ impl CatchUp {
     fn request_pages(
         &mut self,
         certified_height: Height,
+        roles: &Roles,
         settings: &Settings,
         chain: &Chain,
         environment: &mut Environment,
@@ -227,7 +236,7 @@ impl CatchUp {
             BlockFetcher::new(committee.clone(), tip, find_tip_header(chain))
         });
         let rate_limit = settings.catch_up_bytes_per_second.filter(|_| is_growing);
-        let peers: Vec<_> = environment.peers.iter().collect();
+        let peers = rank_servers(&environment.peers, roles);
         // The live traffic brings the blocks after the last missed proposal.
         let mut heights = (self.target_height.0..=certified_height.0).rev().map(Height);
         let missed_height = heights.find(|height| !chain.has_block_of_height(*height));
@@ -242,7 +251,74 @@ impl CatchUp {
     }
 }
 
+/// Pages share a peer's link with its votes and batches. So they come from other nodes that catch up, for which
+/// no commit waits, and else from the relays, which are the fast nodes without another role.
+fn rank_servers(peers: &ConnectedPeers, roles: &Roles) -> Vec<NodeId> {
+    let mut node_ids = peers.list_in_own_order();
+    node_ids.sort_by_cached_key(|id| {
+        let is_central = [roles.leader_id, roles.collector_id].contains(id);
+        (peers.is_current(*id), is_central, !roles.relay_ids.contains(id))
+    });
+    node_ids
+}
+
 /// Of the committed tip. The genesis block has none.
 fn find_tip_header(chain: &Chain) -> Option<Header> {
     chain.find_valid_block(get_ref_key(chain.state().tip())).map(|block| block.header)
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_execution::fixtures::ChainBuilder;
+    use nuvale_types::Epoch;
+
+    use super::*;
+    use crate::core::PendingBlock;
+    use crate::fixtures::*;
+
+    /// The node has the next certified block, but not its batch.
+    #[test]
+    fn a_saturated_link_defers_a_transfer_only_while_peers_still_keep_the_missing_batch() {
+        let mut chain = build_chain(&[]);
+        let mut builder = ChainBuilder::new((**chain.state().committee()).clone());
+        builder.state = chain.state().clone();
+        let commit =
+            builder.commit_batches(vec![build_batch(NodeId(1), 0, &sign_stream::<1>(0, 1))]);
+        let full_block = &commit.blocks[0].full_block;
+        chain.insert_pending(PendingBlock {
+            id: full_block.id,
+            block: full_block.block.clone(),
+            source: NodeId(1),
+            received_at: START_TIME,
+            logged: None,
+            origins: Vec::new(),
+        });
+        chain.set_highest_certificate(commit.certificate);
+        let (settings, roles) = (build_config(NodeId(0)).settings, Roles::from_leader(NodeId(1)));
+        for has_long_backlog in [false, true] {
+            let (mut catch_up, mut environment) =
+                (CatchUp::default(), build_environment(NodeId(0)));
+            let inputs = CatchUpInputs {
+                commit_latency: Duration::from_secs(1),
+                is_waiting_for_link: true,
+                has_long_backlog,
+                ..CatchUpInputs::default()
+            };
+            let states = [(); 2].map(|()| {
+                environment.advance_time(settings.retry_interval);
+                catch_up.request_blocks(inputs, &roles, &settings, &chain, &mut environment)
+            });
+            assert_eq!(states, [false, has_long_backlog]);
+        }
+    }
+
+    #[test]
+    fn nodes_that_catch_up_serve_first_and_the_leader_and_the_collector_last() {
+        let mut peers = Environment::new(NodeId(4), Epoch(0), START_TIME).peers;
+        [0, 1, 2, 3, 5, 6, 7, 8].into_iter().for_each(|id| peers.set_connected(NodeId(id), true));
+        peers.set_catching_up(NodeId(6), true);
+        let relay_ids = [1, 6, 8].map(NodeId).into();
+        let roles = Roles { collector_id: NodeId(0), relay_ids, ..Roles::from_leader(NodeId(5)) };
+        assert_eq!(rank_servers(&peers, &roles), [6, 8, 1, 7, 2, 3, 5, 0].map(NodeId));
+    }
 }

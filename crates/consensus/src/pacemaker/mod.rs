@@ -524,14 +524,16 @@ impl Pacemaker {
         }
     }
 
-    /// V1: whether evidence names the leader of `view`, or it is disconnected while a quorum is not.
+    /// V1: whether evidence names the leader of `view`, or it is disconnected or catching up while a quorum is not.
     fn is_leader_unusable(&self, view: View, peers: &ConnectedPeers) -> bool {
         let leader_id = self.config.committee.get_leader(view);
-        let voters = peers.iter().filter(|peer| self.config.committee.get_voter(*peer).is_ok());
-        let is_disconnected = leader_id != self.config.node_id
-            && !peers.contains(leader_id)
+        let voters = (peers.iter()).filter(|peer| {
+            peers.is_current(*peer) && self.config.committee.get_voter(*peer).is_ok()
+        });
+        let is_absent = leader_id != self.config.node_id
+            && !peers.is_current(leader_id)
             && voters.count() + 1 >= self.config.quorums().quorum;
-        is_disconnected || self.excluded_leaders.contains(&leader_id)
+        is_absent || self.excluded_leaders.contains(&leader_id)
     }
 
     /// R3: whether an honest node waits for the leader, so that the ledger is not merely idle.

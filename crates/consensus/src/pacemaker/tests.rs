@@ -165,6 +165,17 @@ impl Follower {
 }
 
 #[test]
+fn leaders_that_catch_up_are_skipped_unless_the_quorum_needs_them() {
+    for (catching_up_count, expected) in [(2, Some(View(2))), (3, None)] {
+        let mut follower = Follower::new();
+        (1..=catching_up_count)
+            .for_each(|id| follower.environment.peers.set_catching_up(NodeId(id), true));
+        follower.run_step();
+        assert_eq!(follower.pacemaker.get_requested_timeout(), expected);
+    }
+}
+
+#[test]
 fn a_follower_repeats_its_leaders_timeout_only_for_the_current_view() {
     let (mut follower, committee) = (Follower::new(), build_config(NODE_ID).committee);
     let (view, leader_id) = (View(8), committee.get_leader(View(8)));

@@ -41,6 +41,8 @@ pub(crate) struct Context<'replica> {
     pub certified_height: Height,
     /// Whether only pages of committed blocks help the node, or the operators ended its epoch.
     pub is_far_behind: bool,
+    /// Whether it lacks a certified block, or has paused its live traffic.
+    pub is_lagging: bool,
     pub has_committed_in_view: bool,
     /// Whether more than `f` nodes have timed out for `view` or send probes (V1), so the ledger is not merely idle.
     pub is_view_failing: bool,

@@ -50,8 +50,9 @@ impl OwnRecord {
         })
     }
 
+    /// A node that lags would not vote in a new view either.
     pub fn is_successor_due(&self, context: &Context) -> bool {
-        self.has_waited(context, SUCCESSOR_TIMEOUT_COUNT)
+        self.has_waited(context, SUCCESSOR_TIMEOUT_COUNT) && !context.is_lagging
     }
 }
 

@@ -29,6 +29,7 @@ struct TestNode {
 struct Surroundings {
     committed_height: Height,
     is_view_failing: bool,
+    is_lagging: bool,
     config: EpochConfig,
     environment: Environment,
     view: View,
@@ -49,6 +50,7 @@ impl Surroundings {
             committed_height: self.committed_height,
             certified_height: Height(1),
             is_far_behind: false,
+            is_lagging: self.is_lagging,
             is_view_failing: self.is_view_failing,
             has_committed_in_view: true,
             is_counter_busy: false,
@@ -82,6 +84,7 @@ impl TestNode {
             own_statements: Vec::new(),
             committed_height: Height(1),
             is_view_failing: false,
+            is_lagging: false,
         };
         let rejoin = Rejoin::new(options.nonce_seed);
         let mut node = Self { rejoin, surroundings, poll_nonce: Digest::ZERO, record_nonce: None };
@@ -371,6 +374,18 @@ fn a_vote_from_before_an_overflow_of_the_queue_does_not_end_the_request_for_a_ne
     assert!(node.rejoin.needs_vote);
     node.sign_vote(overflowed_view.next());
     assert!(!node.rejoin.needs_vote);
+}
+
+#[test]
+fn a_node_that_lags_ends_no_further_view() {
+    let mut node = TestNode::start_with_replies();
+    node.commit_own_record();
+    (node.surroundings.view, node.surroundings.is_lagging) = (VIEW.next(), true);
+    let has_record =
+        |events: Vec<Event>| events.iter().any(|it| matches!(it, Event::SubmitRecord { .. }));
+    assert!(!has_record(node.advance(Duration::from_secs(10))));
+    node.surroundings.is_lagging = false;
+    assert!(has_record(node.advance(Duration::ZERO)));
 }
 
 #[test]

@@ -11,8 +11,11 @@ use crate::{BlockPage, PageContent};
 
 impl Replica {
     pub(super) fn handle_page(&mut self, sender: NodeId, page: BlockPage) {
-        // The sender may have voted for the blocks, and lack only the certificate that commits them.
-        if page.page.content == PageContent::Unavailable {
+        // The sender may have voted for the blocks, and lack only the certificate that commits them. One that
+        // catches up polls for it.
+        if page.page.content == PageContent::Unavailable
+            && self.environment.peers.is_current(sender)
+        {
             serve_certificate(
                 sender,
                 self.config.epoch(),
@@ -32,10 +35,12 @@ impl Replica {
             is_cut_off_from_leader: self.pacemaker.is_cut_off_from_leader(offered_at, now),
             commit_latency: self.pacemaker.get_commit_latency(),
             is_waiting_for_link: self.availability.is_waiting_for_link(now),
+            has_long_backlog: self.availability.pool().exceeds_retired_limit(),
             is_suspended: self.is_fetching_suspended,
         };
         let (settings, chain) = (&self.config.settings, self.core.chain());
-        self.catch_up.request_blocks(inputs, settings, chain, &mut self.environment)
+        let roles = self.roles.get_roles();
+        self.catch_up.request_blocks(inputs, roles, settings, chain, &mut self.environment)
     }
 
     pub(super) fn commit_fetched_blocks(&mut self) {

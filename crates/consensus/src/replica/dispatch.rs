@@ -88,10 +88,13 @@ impl Replica {
                 let now = self.environment.now();
                 self.environment.clock.handle_announcement(sender, announcement, &self.config, now);
             }
-            Message::PauseLiveTraffic(true) => self.availability.served_batches.remove_peer(sender),
-            Message::PauseLiveTraffic(false)
-            | Message::FetchCommitLatency
-            | Message::CommitLatency { .. } => {}
+            Message::PauseLiveTraffic(is_paused) => {
+                self.environment.peers.set_catching_up(sender, is_paused);
+                if is_paused {
+                    self.availability.served_batches.remove_peer(sender);
+                }
+            }
+            Message::FetchCommitLatency | Message::CommitLatency { .. } => {}
             Message::FetchCommitted(request) => {
                 self.environment.outbox.push(Output::ServePage {
                     recipient: sender,

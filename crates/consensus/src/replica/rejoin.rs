@@ -29,6 +29,8 @@ impl Replica {
             committed_height: chain.committed_height(),
             certified_height: chain.get_certified_height(),
             is_far_behind: chain.is_far_behind() || self.is_epoch_terminated(),
+            is_lagging: chain.committed_height() < chain.get_certified_height()
+                || self.catch_up.is_live_traffic_paused(),
             is_view_failing: self.pacemaker.is_view_failing(self.environment.now()),
             has_committed_in_view: self.core.has_committed_in_view(),
             is_counter_busy: counter_writes.completed < counter_writes.requested,

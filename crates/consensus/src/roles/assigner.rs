@@ -87,7 +87,7 @@ impl RoleAssigner {
     }
 
     /// Call it before the proposal at `height`. Returns the next roles at the end of a period, and as soon as
-    /// a node with a role is disconnected.
+    /// a node with a role is disconnected or catching up.
     pub fn poll_roles(
         &mut self,
         height: Height,
@@ -95,7 +95,7 @@ impl RoleAssigner {
         peers: &ConnectedPeers,
         now: Timestamp,
     ) -> Option<Roles> {
-        let is_lost = |node_id: &NodeId| *node_id != self.leader_id && !peers.contains(*node_id);
+        let is_lost = |node_id: &NodeId| *node_id != self.leader_id && !peers.is_current(*node_id);
         let is_period_over = self.is_period_over(now);
         if is_period_over {
             self.end_period(roles, peers, now);
@@ -111,7 +111,7 @@ impl RoleAssigner {
 
     fn end_period(&mut self, roles: &Roles, peers: &ConnectedPeers, now: Timestamp) {
         let leader_id = self.leader_id;
-        self.scores.end_period(|node_id| node_id == leader_id || peers.contains(node_id), now);
+        self.scores.end_period(|node_id| node_id == leader_id || peers.is_current(node_id), now);
         let median = self.find_median_score(peers);
         let total_bytes: usize = self.nodes.values().map(|node| node.originated_bytes).sum();
         let min_bytes =
@@ -141,11 +141,11 @@ impl RoleAssigner {
         (self.period_end, self.submission_count) = (Some(now + PERIOD), 0);
     }
 
-    /// The average scores of the connected followers that have one.
+    /// The average scores of the current followers that have one.
     fn iter_scores(&self, peers: &ConnectedPeers) -> impl Iterator<Item = (Duration, NodeId)> {
-        let connected =
-            self.nodes.keys().filter(|id| **id != self.leader_id && peers.contains(**id));
-        connected.filter_map(|node_id| Some((self.scores.find_score(*node_id)?.average, *node_id)))
+        let current =
+            self.nodes.keys().filter(|id| **id != self.leader_id && peers.is_current(**id));
+        current.filter_map(|node_id| Some((self.scores.find_score(*node_id)?.average, *node_id)))
     }
 
     /// It follows at least `f` lower scores, which may all be false.
@@ -168,7 +168,7 @@ impl RoleAssigner {
                 && node.avoided_period_count < MAX_AVOIDED_PERIOD_COUNT
         };
         node_id != self.leader_id
-            && peers.contains(node_id)
+            && peers.is_current(node_id)
             && self.nodes.get(&node_id).is_some_and(is_fast)
     }
 

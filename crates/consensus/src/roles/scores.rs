@@ -84,15 +84,18 @@ impl NodeScores {
         self.nodes.entry(voter).and_modify(|node| node.reported_latency = Some(latency));
     }
 
-    /// Scores the nodes that have reported. The medians are of the nodes for which `is_connected` holds,
-    /// so faulty ones cannot move them beyond an honest node's value while they are a minority.
-    pub fn end_period(&mut self, is_connected: impl Fn(NodeId) -> bool, now: Timestamp) {
+    /// Scores the nodes that have reported. The medians are of the nodes for which `is_current` holds,
+    /// so faulty ones cannot move them beyond an honest node's value while they are a minority. Any other node
+    /// loses its score, and reports again only after it has voted.
+    pub fn end_period(&mut self, is_current: impl Fn(NodeId) -> bool, now: Timestamp) {
         let mut samples = Vec::new();
         for (node_id, node) in &mut self.nodes {
             let index = self.proposals.partition_point(|(height, _)| *height <= node.voted_height);
             let oldest_age = self.proposals.get(index).map(|(_, sent_at)| now - *sent_at);
             let round_trip = node.min_round_trip.take().or(oldest_age).unwrap_or_default();
-            if let Some(latency) = node.reported_latency.filter(|_| is_connected(*node_id)) {
+            if !is_current(*node_id) {
+                *node = Measurements::default();
+            } else if let Some(latency) = node.reported_latency {
                 samples.push((node, round_trip, latency));
             }
         }

@@ -124,6 +124,29 @@ fn a_slow_node_relays_nothing_while_f_others_are_down() {
 }
 
 #[test]
+fn a_node_that_returns_has_no_role_until_it_has_caught_up_and_voted() {
+    let (mut leader, returning_ids) = (TestNode::start_leader(), [20, 27, 30].map(NodeId));
+    let get_latency_us =
+        |id| get_usual_latency_us(id).filter(|_| !returning_ids.contains(&NodeId(id)));
+    let count_roles = |leader: &TestNode| {
+        let roles = &leader.tracker.roles;
+        returning_ids
+            .iter()
+            .filter(|id| roles.has_role(**id) || roles.relay_ids.contains(id))
+            .count()
+    };
+    for is_catching_up in [true, false] {
+        returning_ids
+            .iter()
+            .for_each(|id| leader.environment.peers.set_catching_up(*id, is_catching_up));
+        leader.run_for(PERIOD, get_latency_us);
+        assert_eq!(count_roles(&leader), 0, "is_catching_up is {is_catching_up}");
+    }
+    leader.run_for(2 * PERIOD, get_usual_latency_us);
+    assert_eq!(count_roles(&leader), 3);
+}
+
+#[test]
 fn a_disconnected_node_loses_its_role_with_the_next_proposal() {
     let mut leader = TestNode::start_leader();
     [30, 26].into_iter().for_each(|id| leader.environment.peers.set_connected(NodeId(id), false));

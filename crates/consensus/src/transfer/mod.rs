@@ -97,8 +97,14 @@ impl<Item: BorshSerialize + BorshDeserialize> Transfer<Item> {
     pub fn restart(&mut self, indexes: Range<u64>) {
         self.indexes = indexes;
         (self.requests, self.received, self.partial_items) = Default::default();
-        for server in self.servers.values_mut().filter(|it| it.state != ServerState::Banned) {
-            server.state = ServerState::Serving;
+        let has_server = self.servers.values().any(|it| it.state == ServerState::Serving);
+        for server in self.servers.values_mut() {
+            if !has_server {
+                server.lift_expired_ban(self.polled_at);
+            }
+            if server.state != ServerState::Banned {
+                server.state = ServerState::Serving;
+            }
         }
     }
 
@@ -254,10 +260,11 @@ impl<Item: BorshSerialize + BorshDeserialize> Transfer<Item> {
         }
     }
 
-    /// Drops what `peer` has sent, and never asks it again.
+    /// Drops what `peer` has sent, and asks it again only if no other peer serves.
     pub fn ban_peer(&mut self, peer: NodeId, error: &VerifyError) {
         tracing::warn!(%peer, %error, "a peer has sent an invalid page");
-        self.servers.entry(peer).or_default().state = ServerState::Banned;
+        let server = self.servers.entry(peer).or_default();
+        (server.state, server.banned_at) = (ServerState::Banned, self.polled_at);
         self.requests.retain(|sent| sent.peer != peer);
         self.received.retain(|received| received.peer != peer);
         self.partial_items.retain(|(_, sender), _| *sender != peer);

@@ -16,6 +16,8 @@ pub(super) const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(250);
 pub(super) const MIN_RESPONSE_TIME: Duration = Duration::from_millis(50);
 /// A peer is suspended for this multiple of the time that it has held an item without delivering it.
 const SUSPENSION_FACTOR: u32 = 8;
+/// A peer that has sent invalid data may be repaired, and may hold the only copy.
+const MIN_BAN_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum ServerState {
@@ -34,6 +36,7 @@ pub(super) enum ServerState {
 pub(super) struct Server {
     pub state: ServerState,
     pub suspended_until: Timestamp,
+    pub banned_at: Timestamp,
     pub last_request_number: u64,
     /// Whether the window has been large enough to show the peer's rate.
     pub is_measured: bool,
@@ -49,11 +52,23 @@ impl Server {
         matches!(self.state, ServerState::Serving | ServerState::Overdue)
     }
 
+    pub fn may_be_asked(&self, now: Timestamp) -> bool {
+        self.may_have_items()
+            || matches!(self.state, ServerState::Refusing { retry_at } if now >= retry_at)
+    }
+
+    /// Call it only while no peer serves, so that a faulty peer disturbs no transfer that makes progress.
+    pub fn lift_expired_ban(&mut self, now: Timestamp) {
+        if self.state == ServerState::Banned && now >= self.banned_at + MIN_BAN_DURATION {
+            self.state = ServerState::Refusing { retry_at: now };
+        }
+    }
+
     /// Few servers get several requests each, so that the link stays busy during their round trips.
     pub fn get_max_request_count(&self, server_count: usize) -> usize {
         match self.state {
             ServerState::Serving => {
-                self.count_window_pages().max(MAX_PAGE_REQUESTS_PER_PEER / server_count)
+                self.count_window_pages().max(MAX_PAGE_REQUESTS_PER_PEER / server_count.max(1))
             }
             _ => 1,
         }

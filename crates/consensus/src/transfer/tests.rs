@@ -18,6 +18,8 @@ enum Behavior {
     Slow(u32),
     /// Responds at once this many times, and then after 1.9 s.
     SlowAfter(usize),
+    /// Honest, with a rate of 20 to 200 MB/s that depends on its ID, and up to 100 ms of jitter.
+    Loaded,
     /// Responds with one item, however many were requested.
     Minimal,
     WithholdingLastFragments,
@@ -45,6 +47,8 @@ struct Outcome {
     duration: Duration,
     stored_bytes: usize,
     carried_bytes: usize,
+    /// The most that the transfer has held at once.
+    max_buffered_bytes: usize,
 }
 
 impl Case {
@@ -82,7 +86,7 @@ impl Case {
         // By the time at which each joins the link's queue, and by the time at which it leaves it.
         let (mut sent, mut queued) = (BTreeMap::new(), BTreeMap::new());
         let (mut now, mut link_idle_at) = (Duration::ZERO, Duration::ZERO);
-        let (mut stored_bytes, mut carried_bytes) = (0, 0);
+        let (mut stored_bytes, mut carried_bytes, mut max_buffered_bytes) = (0, 0, 0);
         let mut request_counts = vec![0; peers.len()];
         while transfer.get_next_index() < self.item_count {
             assert!(now < Duration::from_secs(600), "{self:?} does not finish");
@@ -98,7 +102,7 @@ impl Case {
                 let (index, mut page) = (usize::from(peer.0), read_page(request));
                 request_counts[index] += 1;
                 if let Some(delay) =
-                    apply_behavior(self.peers[index], request_counts[index], &mut page)
+                    apply_behavior(self.peers[index], (index, request_counts[index]), &mut page)
                 {
                     sent.insert((now + self.round_trip + delay, peer, request_counts[index]), page);
                 }
@@ -118,6 +122,9 @@ impl Case {
             for ((_, peer, _), page) in queued.extract_if(.., |key, _| key.0 <= now) {
                 transfer.handle_page(now, peer, page);
             }
+            let partial_bytes = transfer.partial_items.values().map(|it| it.bytes.len());
+            let buffered_bytes = partial_bytes.chain(transfer.received.iter().map(|it| it.bytes));
+            max_buffered_bytes = max_buffered_bytes.max(buffered_bytes.sum());
             while let index = transfer.get_next_index()
                 && let Some((peer, item)) = transfer.take_item()
             {
@@ -130,7 +137,7 @@ impl Case {
                 }
             }
         }
-        Outcome { duration: now, stored_bytes, carried_bytes }
+        Outcome { duration: now, stored_bytes, carried_bytes, max_buffered_bytes }
     }
 
     /// Requires that 70% of the carried bytes are stored, at 70% of the link's rate after 2 s.
@@ -146,7 +153,7 @@ impl Case {
 /// Returns the response's delay, or `None` to withhold it.
 fn apply_behavior(
     behavior: Behavior,
-    request_count: usize,
+    (peer_index, request_count): (usize, usize),
     page: &mut Page<Vec<u8>>,
 ) -> Option<Duration> {
     let (offset, max_bytes) = (page.request.offset as usize, page.request.get_max_bytes());
@@ -155,6 +162,12 @@ fn apply_behavior(
         (Behavior::Slow(delay_ms), _) => return Some(delay_ms * MILLISECOND),
         (Behavior::SlowAfter(count), _) if request_count > count => {
             return Some(1900 * MILLISECOND);
+        }
+        (Behavior::Loaded, _) => {
+            let bytes_per_second = 20e6 * (1 + peer_index * 7 % 10) as f64;
+            let jitter_ms = (peer_index * 37 + request_count * request_count * 13) % 101;
+            let transfer_time = Duration::from_secs_f64(max_bytes as f64 / bytes_per_second);
+            return Some(transfer_time + jitter_ms as u32 * MILLISECOND);
         }
         (Behavior::Unavailable, content) => *content = PageContent::Unavailable,
         (Behavior::Inflating, content) => {
@@ -229,6 +242,23 @@ fn a_third_of_99_peers_does_not_slow_a_transfer() {
     assert_efficient(list_links().map(build_case));
 }
 
+/// Blocks have these lengths at the peak, while a third of a large cluster is down.
+#[test]
+fn long_items_from_many_unequal_peers_fill_the_link_and_fit_in_the_buffer() {
+    let cases =
+        [30, 99].map(|it| [(it, &[8_000_000][..]), (it, &[1_000_000, 3_000_000, 8_000_000])]);
+    cases.concat().into_par_iter().for_each(|(peer_count, item_bytes)| {
+        let (peers, round_trip) = (vec![Behavior::Loaded; peer_count], 3 * MILLISECOND);
+        let outcome =
+            Case { peers, round_trip, ..Case::new(200e6, item_bytes, 8.0) }.run_transfer();
+        assert!(
+            outcome.duration < Duration::from_secs(12)
+                && outcome.max_buffered_bytes < 3 * schedule::BUFFER_BYTES / 2,
+            "peer_count is {peer_count}, item_bytes is {item_bytes:?}: {outcome:?}"
+        );
+    });
+}
+
 #[test]
 fn an_item_outlasts_connections_that_are_shorter_than_its_transfer() {
     let disconnection_interval = Some(3000 * MILLISECOND);
@@ -287,5 +317,50 @@ fn only_a_well_formed_response_of_the_asked_peer_counts() {
 
     let content = PageContent::Fragment { item_bytes: 100_000, bytes: vec![0] };
     assert!(transfer.handle_page(now, peer, Page { request, content }));
-    assert_eq!(transfer.poll_requests(Duration::from_secs(1000), goal), []);
+    assert_eq!(transfer.poll_requests(Duration::from_secs(9), goal), []);
+}
+
+#[test]
+fn a_banned_peer_is_asked_again_only_if_no_other_peer_serves() {
+    let (peers, error) = ([NodeId(0), NodeId(1)], VerifyError::InvalidBlock("it is corrupt"));
+    let goal = TransferGoal { peers: &peers, max_faulty: 1, end_index: 99, bytes_per_second: None };
+    for is_other_serving in [true, false] {
+        let (mut transfer, mut asked_times_s) =
+            (Transfer::<Vec<u8>>::new(0..99, 1 << 20), Vec::new());
+        transfer.ban_peer(peers[0], &error);
+        for now in (0..12).map(Duration::from_secs) {
+            for (peer, request) in transfer.poll_requests(now, goal) {
+                if peer == peers[0] {
+                    asked_times_s.push(now.as_secs());
+                } else {
+                    let items = is_other_serving.then(|| vec![1]);
+                    transfer.handle_page(now, peer, Page::from_items(request, items));
+                }
+            }
+        }
+        assert_eq!(asked_times_s.first(), (!is_other_serving).then_some(&10));
+    }
+}
+
+#[test]
+fn only_the_most_preferred_peers_are_asked_and_they_finish_their_items() {
+    let (mut peers, now) = (Vec::from_iter((0..99).map(NodeId)), Duration::ZERO);
+    let mut transfer = Transfer::<Vec<u8>>::new(0..u64::MAX, 1 << 20);
+    let mut poll_requests = |transfer: &mut Transfer<_>| {
+        peers.reverse();
+        let goal = TransferGoal {
+            peers: &peers,
+            max_faulty: 33,
+            end_index: u64::MAX,
+            bytes_per_second: None,
+        };
+        BTreeMap::from_iter(transfer.poll_requests(now, goal))
+    };
+    let requests = poll_requests(&mut transfer);
+    assert!(requests.keys().map(|peer| peer.0).eq(65..99));
+    for (peer, items) in [(NodeId(70), vec![vec![0; 100_000]]), (NodeId(71), Vec::new())] {
+        transfer.handle_page(now, peer, Page::from_items(requests[&peer], items));
+    }
+    let requests = poll_requests(&mut transfer);
+    assert!(requests.keys().map(|peer| peer.0).eq((0..34).chain([70])));
 }

@@ -6,6 +6,7 @@ mod large_clusters;
 mod long_links;
 mod outages;
 mod profiles;
+mod recovery;
 mod search;
 mod traffic;
 mod withheld_batches;
