@@ -6,6 +6,7 @@ use std::path::Path;
 use nuvale_bench::faults::FaultSchedule;
 use nuvale_bench::workload::Workload;
 use nuvale_simulator::timed::{Profile, Simulation, SimulationReport};
+use nuvale_test_support::expect_failure;
 use nuvale_testkit::faults::iter_behavior_names;
 use rayon::prelude::*;
 
@@ -13,8 +14,7 @@ use rayon::prelude::*;
 const HEALTHY_SECOND: usize = 1;
 const FAULT_START_S: usize = 2;
 const FAULT_DURATION_S: usize = 2;
-/// The longest is that from `flood-messages`, whose queued messages take over 3 s to verify.
-const RECOVERY_S: usize = 5;
+const RECOVERY_S: usize = 3;
 /// The last second of the run.
 const RECOVERED_SECOND: usize = FAULT_START_S + FAULT_DURATION_S + RECOVERY_S;
 const MAX_P50_FACTOR: f64 = 1.5;
@@ -23,15 +23,21 @@ const MAX_P99_FACTOR: f64 = 2.0;
 const APPENDS_PER_SECOND: f64 = 200.0;
 const MAX_LAG_ENTRY_COUNT: u64 = 20;
 
-/// The keys of a step for each kind of fault.
+const FLOOD_NAME: &str = "flood-messages";
+
+fn format_behavior(name: &str) -> String {
+    format!(r#"action = "behavior", behavior = {name:?}"#)
+}
+
+/// The keys of a step for each kind of fault, other than the known issue.
 fn list_actions() -> Vec<String> {
     let crashes =
         ["kill", "power-loss", "pause", "partition"].map(|name| format!("action = {name:?}"));
     let slowdowns =
         ["cpu_factor = 30", "disk_factor = 300", "delay_ms = 300", "link_mbit_per_s = 1"]
             .map(|key| format!(r#"action = "slow", {key}"#));
-    let behaviors = (iter_behavior_names().skip(1))
-        .map(|name| format!(r#"action = "behavior", behavior = {name:?}"#));
+    let behaviors =
+        iter_behavior_names().skip(1).filter(|it| *it != FLOOD_NAME).map(format_behavior);
     crashes.into_iter().chain(slowdowns).chain(behaviors).collect()
 }
 
@@ -96,4 +102,16 @@ fn thirty_one_nodes_recover_from_each_fault() {
 #[ignore = "takes an hour of one core"]
 fn a_hundred_nodes_recover_from_every_fault_in_groups_of_four() {
     assert_recovery(100, 4);
+}
+
+/// Three nodes flood. Their peers still verify the queued messages.
+#[test]
+fn known_issue_thirty_one_nodes_recover_from_a_flood() {
+    let report = run_faults(
+        31,
+        &[FLOOD_NAME, "hide-votes", "hide-votes", "hide-votes"].map(format_behavior),
+    );
+    println!("{report}");
+    assert_eq!(report.clients.total.failed_count, 0);
+    expect_failure(has_recovered(&report));
 }
