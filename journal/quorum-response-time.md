@@ -35,7 +35,7 @@ Added: the probe, the multiple of its result, the result's lifetime, the first p
 |---|---|---|
 | Two nodes send only timeouts, and a needed disk takes 9 s per write | About 5 minutes | Each of three appends within 90 s |
 | No view starts for 5 minutes, and then two leaders send only timeouts | 55 s | Under 10 s |
-| Two nodes are silent, and a third one's counter hangs for 5 minutes | | No view fails, so no extension is left |
+| Two nodes send only timeouts, and a third one's counter hangs for 5 minutes | | No view fails, so no extension is left |
 | Seven nodes on `measured`, 2 s at five times the peak | 4 timeouts, 1 leader change | None |
 
 A leader of 31 slow machines that adds 60 ms was listed as staying. It is replaced within 1.2 s in seven runs, with three seeds and 2% to 100% of the peak. The one run of the earlier build replaced it too, so this change may not be the cause.

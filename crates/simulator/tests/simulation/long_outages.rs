@@ -408,12 +408,14 @@ fn known_issue_leaders_that_respond_to_probes_do_not_get_the_timeout_extension()
     Ok(())
 }
 
-/// Two hosts are silent, and a third one's counter hangs for 5 minutes.
+/// Two hosts send only timeouts, and a third one's counter hangs for 5 minutes.
 #[test]
 fn an_outage_fails_no_view_and_leaves_no_extension_to_faulty_leaders() -> Result<(), Violation> {
     let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
     let (view, outage) = (simulation.get_status(hosts[1]).view, Duration::from_secs(300));
-    simulation.set_packet_filter(move |sender, _, _| !hosts[5..].contains(&sender));
+    simulation.set_packet_filter(move |sender, _, packet| {
+        !hosts[5..].contains(&sender) || matches!(packet.find_message(), Some(Message::Timeouts(_)))
+    });
     simulation.set_counter_channel_delay(hosts[4], outage);
     simulation.request_block(hosts[1]);
     simulation.run_for(Duration::from_secs(1))?;
