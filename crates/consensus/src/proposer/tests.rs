@@ -120,6 +120,7 @@ fn a_late_source_waits_for_a_quorum_of_holders() {
         assert_eq!(leader.select_batches().batches, []);
         leader.selector.record_holder(NodeId(holder), &[batch.digest()], leader.now);
     }
+    assert_eq!(leader.selector.list_deferred_batches(leader.now), []);
     assert_eq!(leader.select_batches().batches, [batch]);
 }
 
