@@ -42,9 +42,12 @@ fn run_absence(node_count: u16) -> SimulationReport {
     run_simulation(build_simulation("measured", node_count, 1.0, 5.0, &[&step]))
 }
 
-/// Whether the return has kept the leader, failed no append, and raised p99 by at most half.
+/// Whether the nodes are current within their absence, no append has failed, and p99 has risen by at most half.
+/// A restart needs one leader change (R3).
 fn is_return_smooth(report: &SimulationReport) -> bool {
-    report.cluster.leader_changes.is_empty()
+    // A tenth of a second at the peak.
+    report.cluster.nodes.iter().all(|it| it.seconds[5].lag_entry_count < 15_000)
+        && report.cluster.leader_changes.len() <= 1
         && report.clients.total.failed_count == 0
         && (4..6).all(|second| get_p99_ms(report, second) <= 1.5 * get_p99_ms(report, 1))
 }
@@ -56,10 +59,7 @@ fn two_returning_nodes_of_7_disturb_no_append() {
 
 #[test]
 fn ten_returning_nodes_of_31_catch_up_within_their_absence_and_disturb_no_append() {
-    let report = run_absence(31);
-    // A tenth of a second at the peak.
-    let is_current = report.cluster.nodes.iter().all(|it| it.seconds[5].lag_entry_count < 15_000);
-    expect_failure(is_current && is_return_smooth(&report));
+    expect_failure(is_return_smooth(&run_absence(31)));
 }
 
 #[test]
