@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_execution::merge_ranges;
@@ -21,6 +22,8 @@ use crate::StorageError;
 use crate::error::IoContext;
 use crate::file::{self, PAGE_BYTES, compute_checksum, discard_cached_range};
 
+/// How long the write of a run waits for the log to get the certificate of its last commit.
+pub(super) const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A page ends with its checksum.
 pub(super) const CONTENT_BYTES: usize = PAGE_BYTES - 4;
 pub(super) const BACKGROUND_PAGE_COUNT: u64 = (BACKGROUND_READ_BYTES / PAGE_BYTES) as u64;

@@ -358,6 +358,26 @@ fn keys_are_found_in_a_run_of_release_0_8_0_until_the_key_index_is_built() {
     assert_eq!((status.unindexed_entry_count, status.indexed_key_count), (0, 0));
 }
 
+/// Failing reads of the legacy run's entries stand for an unreachable archive.
+#[test]
+fn keys_after_a_run_of_release_0_8_0_are_indexed_without_reading_its_entries() {
+    let (directory, mut history) = (tempfile::tempdir().unwrap(), build_history_of_short_terms());
+    open_format_2_node(directory.path(), build_options()).commit(&history.commits);
+    let [path] = &list_run_files(directory.path())[..] else { panic!("expected one run") };
+    fs::write(path, include_bytes!("../fixtures/envelopes-0.8.0.run")).unwrap();
+    history.add_blocks(700);
+    let options = StorageOptions { snapshot_interval_bytes: 0, ..build_options() };
+    let mut node = open_format_2_node(directory.path(), options);
+    node.commit(node.get_missing(&history));
+    drop(node);
+    fs::remove_dir_all(directory.path().join("index/keys")).unwrap();
+
+    let page = (get_segment_path(directory.path(), 0), 1);
+    let disk = crate::disk_faults::BadPages::new(rustix::io::Errno::TIMEDOUT, [page]);
+    let node = open_format_2_node(directory.path(), disk.build_options());
+    crate::key_index::wait_for_outcome(&node, 0, "new", nuvale_storage::KeyOutcome::Absent);
+}
+
 #[test]
 fn other_files_in_the_index_directory_are_ignored() {
     let (directory, history) = (tempfile::tempdir().unwrap(), build_history(3));

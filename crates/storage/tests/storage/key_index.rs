@@ -1,12 +1,18 @@
 //! The index of idempotency keys: its gaps, and the keyed streams of format version 3.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
 use nuvale_execution::fixtures::ChainBuilder;
 use nuvale_storage::KeyOutcome::{self, Absent, Unknown, Used};
+use nuvale_storage::{PageIo, StorageOptions};
 use nuvale_types::envelope::KeyDigest;
 use nuvale_types::{Committee, Envelope, FormatVersion, KeyedStreams, MemberId, Position};
+use parking_lot::Mutex;
 
 use crate::envelopes::{add_keyed_entries, build_dated_keys, build_flushing_options};
 use crate::harness::*;
@@ -121,4 +127,41 @@ fn the_runs_of_another_history_or_another_seed_are_discarded() {
         wait_for_outcome(&node, 0, "own", Used(Position(0)));
         wait_for_outcome(&node, 0, "other", Absent);
     }
+}
+
+/// Its lock delays each write of a segment.
+#[derive(Debug, Default)]
+struct BlockedLog(Mutex<()>);
+
+impl PageIo for BlockedLog {
+    fn write_all_at(&self, file: &File, path: &Path, pages: &[u8], offset: u64) -> io::Result<()> {
+        let _guard = path.extension().is_some_and(|it| it == "segment").then(|| self.0.lock());
+        file.write_all_at(pages, offset)
+    }
+}
+
+/// A start would delete such a run, with the keys of evicted entries.
+#[test]
+fn no_run_ends_after_the_durable_log() {
+    let (directory, mut history) = (tempfile::tempdir().unwrap(), History::with_blocks(0));
+    add_keyed_entries(&mut history, 0, "first", 1);
+    let disk = Arc::new(BlockedLog::default());
+    let options = StorageOptions { page_io: disk.clone(), ..build_flushing_options() };
+    let mut node = TestNode::open(directory.path(), options);
+    let list_paths_later = || {
+        // A slow machine can only hide the failure.
+        std::thread::sleep(Duration::from_secs(1));
+        list_run_files(directory.path())
+    };
+    let mut records = build_records(&history.commits[0]);
+    let certificate = records.pop().unwrap();
+    node.append(records).unwrap();
+    node.storage.ledger_writer.apply_commit(&history.commits[0]).unwrap();
+    let mut run_paths = list_paths_later();
+    let guard = disk.0.lock();
+    node.storage.log.append(vec![certificate]);
+    run_paths.extend(list_paths_later());
+    drop(guard);
+    assert_eq!(run_paths, Vec::<PathBuf>::new());
+    wait_until("the run is written", || !list_run_files(directory.path()).is_empty());
 }

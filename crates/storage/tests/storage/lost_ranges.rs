@@ -1,13 +1,18 @@
 //! J7: a copy with a signed loss, on a survivor and on a node that has copied the history around it.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use nuvale_execution::{
     CommittedState, JoinSnapshot, LossDeclaration, LostRange, LostRanges, SignedLoss,
 };
-use nuvale_storage::{KeyOutcome, RecordKind, StorageError, StorageOptions, install_join_snapshot};
+use nuvale_storage::{
+    KeyOutcome, PageIo, RecordKind, StorageError, StorageOptions, install_join_snapshot,
+};
 use nuvale_types::merkle::{SubtreeSource, prove_inclusion, verify_inclusion};
 use nuvale_types::{Epoch, Position};
 use rustix::io::Errno;
@@ -431,4 +436,33 @@ fn a_signed_loss_makes_only_the_keys_of_its_members_unknown() {
         assert_eq!(look_up_key(&node, 0, key), KeyOutcome::Unknown, "{key}");
     }
     assert_eq!(node.storage.ledger.get_status().unindexed_entry_count, 0);
+
+    // An archive may have the tables, so the next start must need none of them.
+    drop(node);
+    let disk = Arc::new(UnreadableSubmissions::default());
+    let options = StorageOptions { page_io: disk.clone(), ..build_options() };
+    let mut node = TestNode::open(directory.path(), options);
+    disk.0.store(true, Ordering::SeqCst);
+    assert_ne!(node.storage.ledger.get_status().unindexed_entry_count, 0);
+    node.storage.apply_lost_ranges(&lost);
+    wait_for_outcome(&node, 1, "new", KeyOutcome::Absent);
+    assert_eq!(look_up_key(&node, 0, "new"), KeyOutcome::Unknown);
+}
+
+#[derive(Debug, Default)]
+struct UnreadableSubmissions(AtomicBool);
+
+impl PageIo for UnreadableSubmissions {
+    fn read_at(
+        &self,
+        file: &File,
+        path: &Path,
+        pages: &mut [u8],
+        offset: u64,
+    ) -> io::Result<usize> {
+        match self.0.load(Ordering::SeqCst) && path.ends_with("submissions.table") {
+            true => Err(Errno::TIMEDOUT.into()),
+            false => file.read_at(pages, offset),
+        }
+    }
 }

@@ -11,6 +11,7 @@ use crate::archive::{Archive, EvictionGate, EvictionPermission};
 use crate::file_id::FileId;
 use crate::index::TableId;
 use crate::ledger::pacer::{Interruption, Pacer, StopSignal};
+use crate::ledger::run_file::CERTIFICATE_TIMEOUT;
 use crate::{ArchiveFault, ArchiveOptions, Ledger, StorageError, file};
 
 /// The log grows by up to this many segments while the archiver frees one.
@@ -90,7 +91,7 @@ impl Evictor {
                 // Otherwise a start after a crash would need the archive for the headers and the keys of `archived`.
                 if evicted_count == 0 {
                     ledger.save_time_index();
-                    ledger.save_key_index();
+                    ledger.save_key_index(CERTIFICATE_TIMEOUT);
                 }
                 self.remove_local_file(ledger, file)?;
                 (local_bytes, evicted_count) = (local_bytes - file_bytes, evicted_count + 1);

@@ -16,6 +16,12 @@ use crate::ledger::run_file::{list_gaps, select_runs};
 const MAX_OWN_COLLISION_COUNT: usize = 16;
 
 impl EnvelopeIndex {
+    /// The end of the last run of release 0.8.0.
+    pub fn find_legacy_end(&self) -> Option<u64> {
+        let runs = &self.tables.read().runs;
+        runs.iter().rfind(|run| run.has_short_terms()).map(|run| run.file.positions.end)
+    }
+
     /// Whether runs of release 0.8.0 cover all of `positions`.
     pub fn has_legacy_keys(&self, positions: &Range<u64>) -> bool {
         let mut runs = select_runs(&self.tables.read().runs, positions).to_vec();

@@ -137,6 +137,9 @@ impl Maintenance {
         }
         let Some(frozen) = tables.frozen.clone() else { return Ok(false) };
         drop(tables);
+        // A start deletes a run that ends after the log.
+        let timeout = self.flush_interval.min(run_file::CERTIFICATE_TIMEOUT);
+        self.ledger.log.wait_until_recoverable(frozen.positions.end, timeout)?;
         self.write_memtable(&frozen)?;
         self.spare_memtable =
             Arc::into_inner(frozen).filter(|it| it.count_postings() >= FLUSH_COUNT);

@@ -7,10 +7,9 @@ use nuvale_types::envelope::KEYED_STREAM_ID;
 use nuvale_types::{Digest, MemberId, StreamKey};
 
 use super::memtable::{FLUSH_KEY_COUNT, Memtable};
-use super::state::LostKeys;
 use crate::StorageError;
 use crate::ledger::pacer::BACKGROUND_READ_BYTES;
-use crate::ledger::{Holding, Leaf, Ledger};
+use crate::ledger::{Leaf, Ledger};
 
 /// The gap is selected again after this many positions, because the retention period may have become known.
 const STEP_POSITION_COUNT: u64 = 1 << 12;
@@ -47,57 +46,10 @@ impl Ledger {
         // No run may follow the frozen memtable.
         gaps.retain(|gap| tables.frozen.as_ref().is_none_or(|it| gap.end <= it.positions.start));
         drop(tables);
-        self.select_readable_gap(&gaps, self.get_retention_start())
-    }
-
-    /// J6: finds the members that may have a key in each signed loss. The others' lookups ignore that gap.
-    pub(super) fn update_lost_keys(&self) -> Result<(), StorageError> {
-        if self.get_lost_ranges().get_blocks().is_empty() {
-            return Ok(());
-        }
+        // No lookup waits for the positions of a legacy run, which may be in an unreachable archive.
         let start = self.get_retention_start();
-        let mut losses = self.get_holdings().list_positions(Holding::AcceptedLoss);
-        losses.retain(|positions| positions.end > start);
-        if self.keys.tables.read().lost_keys.iter().map(|it| &it.positions).eq(&losses) {
-            return Ok(());
-        }
-        // The log may still lack the entries that confirm a stream's length after the loss.
-        if self.get_holdings().contains_holding(Holding::Missing) {
-            return Ok(());
-        }
-        let (streams, mut lost_keys) = (self.list_keyed_streams(), Vec::new());
-        for positions in losses {
-            let mut member_ids = BTreeSet::new();
-            for &stream in &streams {
-                if self.may_have_entry(stream, &positions)? {
-                    member_ids.insert(stream.member_id);
-                }
-            }
-            lost_keys.push(LostKeys { positions, member_ids });
-        }
-        self.keys.tables.write().lost_keys = lost_keys;
-        Ok(())
-    }
-
-    /// False if `stream` has equal lengths on both sides of the gap `positions`. A part of the log between two gaps
-    /// confirms only the lengths of the streams with an entry there, so the next part may have to.
-    fn may_have_entry(
-        &self,
-        stream: StreamKey,
-        positions: &Range<u64>,
-    ) -> Result<bool, StorageError> {
-        let gaps =
-            self.iter_stores().filter_map(|it| Some(it.history.as_ref()?.get_gap().positions));
-        let sizes = gaps.chain([positions.clone(), 0..0]).flat_map(|it| [it.start, it.end]);
-        let sizes = BTreeSet::from_iter(sizes);
-        let count_entries = |size: &u64| match self.get_reader().count_stream_entries(stream, *size)
-        {
-            Err(StorageError::MissingHistory) => None,
-            count => Some(count),
-        };
-        let before = sizes.range(..=positions.start).rev().find_map(count_entries).transpose()?;
-        let after = sizes.range(positions.end..).find_map(count_entries).transpose()?;
-        Ok(before.is_none() || before != after)
+        let legacy_end = self.envelopes.find_legacy_end().filter(|end| *end > start);
+        legacy_end.into_iter().chain([start]).find_map(|it| self.select_readable_gap(&gaps, it))
     }
 
     fn read_keys(

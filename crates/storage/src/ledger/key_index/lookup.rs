@@ -8,7 +8,7 @@ use nuvale_types::{MemberId, Position};
 
 use crate::StorageError;
 use crate::ledger::run_file::subtract_ranges;
-use crate::ledger::{Holding, Ledger, LedgerReader, check_positions};
+use crate::ledger::{Ledger, LedgerReader, check_positions};
 
 /// What a node knows about the last use of an idempotency key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,8 +28,10 @@ impl Ledger {
         if gaps.is_empty() || self.list_keyed_streams().is_empty() {
             return 0;
         }
-        let gaps =
-            subtract_ranges(&gaps, &self.get_holdings().list_positions(Holding::AcceptedLoss));
+        // A signed loss is a gap for every member until its members are known.
+        let losses =
+            Vec::from_iter(self.keys.tables.read().lost_keys.iter().map(|it| it.positions.clone()));
+        let gaps = subtract_ranges(&gaps, &losses);
         let gaps = gaps.iter().filter(|gap| !self.envelopes.has_legacy_keys(gap));
         gaps.map(|gap| gap.end - gap.start).sum()
     }

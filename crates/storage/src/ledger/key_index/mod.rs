@@ -12,6 +12,7 @@ mod flush;
 #[cfg(any(test, feature = "fixtures"))]
 pub(super) mod generated;
 mod lookup;
+mod lost_keys;
 mod memtable;
 mod retention;
 mod run;
@@ -67,7 +68,8 @@ pub(super) fn start_key_workers(
         // It keeps its priority, because lookups wait while it inserts into the filter.
         ("key-flush", |ledger, stop, flush_interval| {
             repeat_step(ledger, stop, || Ok(ledger.load_or_flush_keys(flush_interval)?));
-            ledger.save_key_index();
+            // The log gets no further certificate.
+            ledger.save_key_index(Duration::ZERO);
         }),
         ("key-compaction", |ledger, stop, _| {
             lower_thread_priority();

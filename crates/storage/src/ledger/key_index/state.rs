@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::envelope::{KEYED_STREAM_ID, KeyDigest};
 use nuvale_types::{Digest, EnvelopeFormat, MemberId};
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
@@ -28,6 +29,7 @@ const PROBED_KEY_COUNT: usize = 32;
 const INSERTED_RECORD_COUNT: usize = 64;
 
 /// J6: positions of a signed loss.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct LostKeys {
     pub positions: Range<u64>,
     /// No other member has a key there.
