@@ -13,6 +13,7 @@ use crate::disk::Disk;
 use crate::error::IoContext;
 use crate::file::{self, DirectoryLock};
 use crate::file_id::LOG_DIRECTORY;
+use crate::join::LOSS_FILE_EXTENSION;
 use crate::layout::LogPart;
 use crate::log::{SegmentDirectory, read_end_file};
 use crate::tiers::Tiers;
@@ -24,6 +25,9 @@ const ERASED_DIRECTORIES: [&str; 4] = ["log", "index", "joined", "placeholder"];
 /// Of the files beside those directories that describe their content.
 const ERASED_EXTENSIONS: [&str; 10] =
     ["dirty", "end", "id", "list", "manifest", "repairs", "snapshot", "status", "tmp", "trailer"];
+
+/// Of the files without records that a node writes to `log/`.
+const METADATA_EXTENSIONS: [&str; 3] = [LOSS_FILE_EXTENSION, "manifest", "snapshot"];
 
 /// A data directory that no node uses, and that none can open until this is dropped.
 pub struct LockedDirectory {
@@ -77,8 +81,8 @@ pub fn find_ledger_id(directory: &Path) -> Result<Option<LedgerId>, StorageError
     Ok(None)
 }
 
-/// The files that a wipe of `directory` would erase and that may have records: at any depth, every file in `log/`,
-/// and the others with `.segment` in their names. Its node may be running or unable to start.
+/// The files that a wipe of `directory` would erase and that may have records: at any depth, every file in `log/`
+/// but the node's metadata, and the others with `.segment` in their names. Its node may be running or unable to start.
 pub fn list_local_segments(directory: &Path) -> Result<Vec<PathBuf>, StorageError> {
     let mut directories = Vec::from(ERASED_DIRECTORIES.map(|name| directory.join(name)));
     let (log_directory, mut segment_paths) = (directory.join(LOG_DIRECTORY), Vec::new());
@@ -93,8 +97,11 @@ pub fn list_local_segments(directory: &Path) -> Result<Vec<PathBuf>, StorageErro
         for path in paths {
             let Some(metadata) = file::find_metadata(&path)? else { continue };
             let name = path.file_name().unwrap_or_default().to_string_lossy();
-            if metadata.is_file() && (path.starts_with(&log_directory) || name.contains(".segment"))
-            {
+            let is_metadata = path
+                .extension()
+                .is_some_and(|it| METADATA_EXTENSIONS.iter().any(|name| it == *name));
+            let is_in_log = path.starts_with(&log_directory) && !is_metadata;
+            if metadata.is_file() && (is_in_log || name.contains(".segment")) {
                 segment_paths.push(path);
             } else if metadata.is_dir() && !path.is_symlink() && name != "lost+found" {
                 directories.push(path);

@@ -10,7 +10,7 @@ use nuvale_types::{Epoch, NodeId};
 
 use super::disaster::install_plan;
 use super::lost_state::{check_export, invoke_export};
-use crate::support::{TIMEOUT, TestCluster};
+use crate::support::{TIMEOUT, TestCluster, generate_lines};
 use crate::system_faults::prepare_fault;
 use crate::wipe::invoke_wipe;
 
@@ -198,4 +198,23 @@ async fn a_file_with_any_name_in_the_log_directory_is_compared() {
 
     fs::write(&archive_path, Vec::from_iter(bytes.iter().map(|byte| byte | 0x80))).unwrap();
     assert_file_is_unreadable(&cluster, &archive_path).await;
+}
+
+#[tokio::test]
+async fn a_node_that_has_joined_after_an_unproved_tail_is_wiped() {
+    let (mut cluster, node_id) = (recover_with_dropped_entry(false).await, NodeId(4));
+    cluster.append_lines(2, &generate_lines(20, 200)).await;
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
+    let settings_file = cluster.get_directory().get_settings_file(node_id);
+    fs::write(settings_file, "[join]\nmin_lag_entries = 100").unwrap();
+    cluster.start_and_wait().await;
+    let snapshot_file = cluster.get_state_path(node_id, StatePart::Data).join("log/join.snapshot");
+    assert!(snapshot_file.exists());
+    // Stand-ins for the other files without records that a node writes there.
+    for name in ["copy.manifest", "copy.loss"] {
+        fs::copy(&snapshot_file, snapshot_file.with_file_name(name)).unwrap();
+    }
+    invoke_wipe(&cluster, node_id, "60s").run().await.expect_exit_code(0);
+    assert!(!snapshot_file.exists());
 }
