@@ -122,8 +122,8 @@ impl SequenceSearch {
         Ok(length.min(sequences.end).max(sequences.start))
     }
 
-    /// The result of `search`. If that is slow, and the reader has a time bound, it may instead be the
-    /// number of the stream's entries below `position`, as the nodes state it.
+    /// The result of `search`. If that is slow, as at an archived or lost entry, and the reader has a time bound or
+    /// reads all streams, it may instead be the number of the stream's entries below `position`, as the nodes state it.
     async fn await_search_or_count(
         &self,
         search: impl Future<Output = Result<u64, Error>>,
@@ -135,8 +135,8 @@ impl SequenceSearch {
         };
         tokio::select! {
             result = search => result,
-            // The same nodes decide the positions of a time range, so this needs no further trust.
-            Ok(length) = ask_nodes, if self.times.is_bounded() => Ok(length),
+            // The nodes also decide the positions of a time range and a member's streams, so this needs no further trust.
+            Ok(length) = ask_nodes, if self.times.is_bounded() || self.positions.is_some() => Ok(length),
         }
     }
 

@@ -644,3 +644,26 @@ async fn the_audit_of_nodes_passes_if_a_restored_log_has_every_lost_entry_and_no
     let receipt = format!("receipt --node 0 --stream 0 --sequence {}", LOST_ENTRY_COUNT - 1);
     cluster.invoke_as_member(0, &(receipt + " --timeout 60s")).run().await.expect_exit_code(0);
 }
+
+#[tokio::test]
+async fn a_member_with_lost_entries_exports_from_a_position_after_the_loss() {
+    let cluster = recover_with_lost_history().await;
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+    cluster.append_lines(0, "earlier").await;
+    let position = cluster.append_lines(0, "exported").await[0]["position"].as_u64().unwrap();
+    assert!(position > LOST_ENTRY_COUNT as u64);
+    let export = format!("export --from {position} --timeout");
+    let rows = cluster.invoke_as_auditor(&format!("{export} 60s")).read_json().await;
+    assert_eq!(rows.len(), 1);
+    assert_eq!(cluster.invoke_as_member(0, &format!("{export} 60s")).read_json().await, rows);
+}
+
+#[tokio::test]
+async fn a_member_exports_its_entry_in_the_block_after_a_loss() {
+    let cluster = recover_with_lost_history().await;
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+    let export = format!("export --from {LOST_ENTRY_COUNT} --timeout 20s");
+    let rows = cluster.invoke_as_auditor(&export).read_json().await;
+    assert_eq!(rows[0]["position"], LOST_ENTRY_COUNT);
+    assert_eq!(cluster.invoke_as_member(0, &export).read_json().await, rows);
+}
