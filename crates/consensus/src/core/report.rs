@@ -154,15 +154,20 @@ pub(crate) fn compact_reports(
 #[cfg(test)]
 mod tests {
     use nuvale_execution::fixtures::ChainBuilder;
-    use nuvale_types::NodeId;
-    use nuvale_types::fixtures::{build_committee_with_version, sign_statement};
+    use nuvale_types::fixtures::{
+        build_committee_with_version, collect_signatures, sign_statement,
+    };
+    use nuvale_types::{FormatVersion, LockKind, NodeId};
 
     use super::*;
 
     #[test]
     fn a_refused_report_is_not_remembered() {
-        // Without an echo round, the report needs no lock.
-        let committee = build_committee_with_version(4, 1, nuvale_types::FormatVersion::V2);
+        [FormatVersion::V2, FormatVersion::LATEST].into_iter().for_each(check_refused_report);
+    }
+
+    fn check_refused_report(format_version: FormatVersion) {
+        let committee = build_committee_with_version(4, 1, format_version);
         let commit = ChainBuilder::new(committee.clone()).commit_batches(Vec::new());
         let voted = &commit.blocks[0].full_block;
         let statement = Statement::Report { view: View(2), last_vote: Some(voted.id) };
@@ -171,10 +176,12 @@ mod tests {
             proposal_signature: voted.block.proposal_signature,
             justification: None,
         };
+        let signatures = collect_signatures(&committee, Statement::Proposal(voted.id), 3);
+        let lock = Lock { block: voted.id, kind: LockKind::Echoes, signatures };
         let report = Report {
             signed: sign_statement(&committee, NodeId(1), statement),
             proof: Some(proof),
-            lock: None,
+            lock: committee.has_echo_round().then(|| lock.into()),
         };
 
         let mut verifier = ReportVerifier::default();

@@ -2,8 +2,10 @@
 
 use std::fs;
 
+use nuvale_recovery::SurvivorReport;
 use nuvale_testkit::local_cluster::{ClusterSpecification, StatePart};
-use nuvale_types::{FormatVersion, NodeId};
+use nuvale_types::fixtures::derive_host_key;
+use nuvale_types::{Committee, FormatVersion, NodeId};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::disaster::format_export;
@@ -84,11 +86,28 @@ async fn a_plan_names_a_surviving_leader_that_has_proposed_two_blocks() {
 /// echo round a report also has the counter's lock, which only decides a fork.
 #[tokio::test]
 async fn an_earlier_copy_of_the_counter_gives_the_same_report() {
+    let (_, [current, earlier]) = export_with_both_counters(FormatVersion::V2).await;
+    assert!(earlier == current);
+}
+
+#[tokio::test]
+async fn an_earlier_copy_of_the_counter_changes_only_the_lock_of_a_report() {
+    let (cluster, reports) = export_with_both_counters(FormatVersion::LATEST).await;
+    let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();
+    let [current, earlier] = reports.map(|bytes| SurvivorReport::decode(bytes, &genesis).unwrap());
+    assert!(current.lock.is_some() && current.lock != earlier.lock);
+    let [current, earlier] = [current, earlier]
+        .map(|it| SurvivorReport { lock: None, ..it }.sign_and_encode(&derive_host_key(NodeId(0))));
+    assert!(earlier == current);
+}
+
+/// Returns the reports of node 0 with its current counter, and with a copy from before its last votes.
+async fn export_with_both_counters(format_version: FormatVersion) -> (TestCluster, [Vec<u8>; 2]) {
     let specification = ClusterSpecification {
         node_count: 4,
         member_count: 4,
         test_ledger: true,
-        format_version: FormatVersion::V2,
+        format_version,
         ..Default::default()
     };
     let (mut cluster, node_id) = (TestCluster::create_from(specification).await, NodeId(0));
@@ -102,11 +121,11 @@ async fn an_earlier_copy_of_the_counter_gives_the_same_report() {
     cluster.stop_nodes(&[node_id]).await.unwrap();
     let report_file = cluster.resolve_path("0.report");
     cluster.run_as_operator(&format_export(node_id)).await;
-    let expected = fs::read(&report_file).unwrap();
+    let current = fs::read(&report_file).unwrap();
     fs::remove_file(&report_file).unwrap();
     cluster.roll_back_state(&old_counter).unwrap();
     cluster.run_as_operator(&format_export(node_id)).await;
-    assert!(fs::read(&report_file).unwrap() == expected);
+    (cluster, [current, fs::read(&report_file).unwrap()])
 }
 
 #[tokio::test]

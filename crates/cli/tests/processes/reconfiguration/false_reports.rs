@@ -8,10 +8,15 @@ use std::time::Duration;
 use nuvale_api::files::{read_key_file, write_cluster_file};
 use nuvale_execution::fixtures::{Branch, Tampering};
 use nuvale_execution::{FullBlock, Recovered};
-use nuvale_recovery::SurvivorReport;
+use nuvale_recovery::{ReportKind, SurvivorReport};
 use nuvale_types::encoding::encode;
-use nuvale_types::fixtures::{build_committee_with_version, derive_host_key};
-use nuvale_types::{Block, Committee, Domain, FormatVersion, LedgerId, NodeId, SigningKey};
+use nuvale_types::fixtures::{
+    build_committee, build_committee_with_version, collect_signatures, derive_host_key,
+};
+use nuvale_types::{
+    Block, Committee, Domain, FormatVersion, LedgerId, Lock, LockKind, NodeId, SigningKey,
+    Statement,
+};
 
 use super::disaster::{destroy_site, format_export, format_removals, install_plan};
 use crate::support::{Invocation, Load, TestCluster, generate_lines, wait_until};
@@ -68,6 +73,53 @@ async fn a_leader_that_omits_a_parent_is_named_and_the_acknowledged_entry_is_kep
     plan(&format!("1.report {honest}")).expect_error(1, "leave out the report \"1.report\"").await;
     let summary = plan(honest).run().await.expect_exit_code(0).stdout;
     assert!(summary.contains(&acknowledged.get_tip().checkpoint.root.to_string()), "{summary}");
+}
+
+/// With an echo round, the locks of nodes 2 and 3 decide the fork, so the plan needs no report left out.
+#[tokio::test]
+async fn a_leader_that_omits_a_parent_displaces_no_locked_entry() {
+    let (directory, committee) = (tempfile::tempdir().unwrap(), build_committee(7, 1));
+    write_cluster_file(directory.path().join("cluster.toml"), committee.configuration()).unwrap();
+    let first = Branch::new(committee.clone()).add_entries(&["first"]);
+    let acknowledged = first.add_entries(&["acknowledged"]);
+    let conflicting = first.add_entries(&["x"]).add_pipelined_entry("y").replay_log();
+    let tampered = Tampering::OmitAncestors.apply(conflicting.clone());
+    let logs = [
+        (conflicting, &first),
+        (tampered, &first),
+        (acknowledged.replay_log(), &acknowledged),
+        (acknowledged.replay_log(), &acknowledged),
+    ];
+    for (node_id, (recovered, voted)) in (0..).map(NodeId).zip(logs) {
+        let (block, host_key) =
+            (voted.find_tip_header().unwrap().compute_id(), derive_host_key(node_id));
+        let signatures = collect_signatures(&committee, Statement::Proposal(block), 5);
+        let report = SurvivorReport {
+            kind: ReportKind::Complete,
+            node_id,
+            host_key: host_key.public_key(),
+            recovered,
+            missing_history: Default::default(),
+            later_proofs: Vec::new(),
+            lock: Some(Lock { block, kind: LockKind::Echoes, signatures }.into()),
+        };
+        let path = directory.path().join(format!("{node_id}.report"));
+        fs::write(path, report.sign_and_encode(&host_key)).unwrap();
+    }
+    let run_command = async |command: &str| {
+        let invocation = Invocation::new(command).with_working_directory(directory.path());
+        invocation.run().await.expect_exit_code(0).stdout
+    };
+    let keygen =
+        "keygen node --cluster-dir new --node 1 --peer-address new:1 --client-address new:2";
+    fs::write(directory.path().join("keys.toml"), run_command(keygen).await).unwrap();
+    let edits = "--remove 4 --remove 5 --remove 6 --max-faulty 1 --rekey keys.toml";
+    for reports in ["0.report 1.report 2.report 3.report", "0.report 2.report 3.report"] {
+        let plan = format!("recovery plan --cluster . --output plan.json {edits} {reports}");
+        let summary = run_command(&plan).await;
+        assert!(summary.contains(&acknowledged.get_tip().checkpoint.root.to_string()), "{summary}");
+        fs::remove_file(directory.path().join("plan.json")).unwrap();
+    }
 }
 
 #[tokio::test]

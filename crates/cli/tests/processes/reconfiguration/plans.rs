@@ -135,6 +135,11 @@ async fn a_backup_with_blocks_of_an_unproved_epoch_is_a_signed_loss_and_starts_n
 /// completes the discarded block.
 #[tokio::test]
 async fn a_backup_with_another_block_for_the_pending_change_is_a_fork_and_starts_no_node() {
+    check_backup_of_unproved_epoch(FormatVersion::LATEST, "(fork)").await;
+}
+
+#[tokio::test]
+async fn a_backup_with_another_block_for_the_pending_change_is_a_fork_in_version_2() {
     check_backup_of_unproved_epoch(FormatVersion::V2, "(fork)").await;
 }
 
