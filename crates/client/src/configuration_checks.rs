@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use nuvale_api::proto::GetStatusRequest;
 use nuvale_operator_rules::{
-    HistoryChallenge, ReportedStatus, ReportedStatuses, check_promotions, check_readiness,
-    find_reference_size,
+    HistoryChallenge, KeyIndexCheck, ReportedStatus, ReportedStatuses, check_promotions,
+    check_readiness, find_reference_size,
 };
 use nuvale_types::{Committee, Configuration, KeyedStreams};
 
@@ -46,7 +46,12 @@ impl Client {
         min_history_copies: Option<usize>,
     ) -> Result<(), Error> {
         check_promotions(current, next).map_err(build_refusal)?;
-        wait_until_ready(self, current, next).await?;
+        let check_voters = || async {
+            wait_until_ready(self, current, next).await?;
+            let index_check = KeyIndexCheck::for_change(current.configuration(), next);
+            self.check_key_indexes(current, index_check).await.map_err(build_refusal)
+        };
+        check_voters().await?;
         if current.is_activating_keyed_streams(next)
             && self.find_free_keyed_streams(next.keyed_streams).await? != next.keyed_streams
         {
@@ -70,7 +75,7 @@ impl Client {
             error => error,
         })?;
         // The nodes may have read their copies for hours.
-        wait_until_ready(self, current, next).await
+        check_voters().await
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use nuvale_operator_rules::HistoryChallenge;
+use nuvale_operator_rules::{HistoryChallenge, KeyIndexCheck};
 use nuvale_types::{ArchiveId, Committee, Digest, NodeId, generate_random_bytes};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -67,6 +67,10 @@ impl WipeCheck {
         fetch_gaps: impl Fn(NodeId) -> Request,
     ) -> Result<Vec<Gaps>, Error> {
         let (committee, size) = self.check.fetch_certified_size(Some(self.node_id)).await?;
+        // Before the reads, which can take days. A further round follows a long one.
+        let index_check = KeyIndexCheck::for_wipe(committee.configuration(), self.node_id);
+        (self.check.client.check_key_indexes(&committee, index_check).await)
+            .map_err(Error::IncompleteCopy)?;
         let challenge =
             HistoryChallenge::for_wipe(committee.configuration(), self.node_id, self.archive_id);
         collect_answers(challenge, |id| self.check.verify_copy(id, size), fetch_gaps).await

@@ -83,7 +83,7 @@ fn decode_answer(response: &ChallengeHistoryResponse) -> Result<ChallengeAnswer,
 }
 
 impl Node {
-    async fn fetch_state(&mut self) -> Result<ChallengeHistoryResponse, NodeError> {
+    pub(crate) async fn fetch_state(&mut self) -> Result<ChallengeHistoryResponse, NodeError> {
         let request = ChallengeHistoryRequest { reports_only_state: true, ..Default::default() };
         Ok(self.rpc.challenge_history(request).await?.into_inner())
     }

@@ -39,6 +39,7 @@ mod envelopes;
 mod error;
 mod evidence;
 mod input_check;
+mod key_index_check;
 mod keyed;
 mod line_formatter;
 mod line_reader;

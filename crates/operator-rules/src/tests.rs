@@ -158,3 +158,30 @@ fn a_copy_counts_only_if_the_departing_node_lacks_all_of_its_lost_entries() {
     assert!(is_counted(&[(20, 40), (10, 20)]));
     assert!(!is_counted(&[(11, 31)]) && !is_counted(&[(10, 29)]) && !is_counted(&[]));
 }
+
+fn is_check_passed(check: Option<KeyIndexCheck>, indexed_ids: &[u16]) -> bool {
+    let mut check = check.unwrap();
+    indexed_ids.iter().for_each(|node_id| check.record_complete_index(NodeId(*node_id)));
+    check.check_indexes().is_ok()
+}
+
+#[test]
+fn a_change_must_not_raise_the_number_of_missing_key_indexes() {
+    let (current, next) = build_replacement();
+    let check = || KeyIndexCheck::for_change(current.configuration(), &next);
+    assert!(is_check_passed(check(), &[0, 1, 4, 5, 7]));
+    assert!(!is_check_passed(check(), &[0, 1, 4, 5, 6]));
+    assert!(is_check_passed(check(), &[0, 1]) && !is_check_passed(check(), &[0, 4]));
+    assert!(KeyIndexCheck::for_change(&next, &next).is_none());
+    let lower = Configuration { max_faulty: 1, ..next.clone() };
+    assert!(!is_check_passed(KeyIndexCheck::for_change(&lower, &next), &[0, 1]));
+}
+
+#[test]
+fn a_wipe_counts_the_key_indexes_of_the_other_voting_nodes() {
+    let (current, _) = build_replacement();
+    let check = |node_id| KeyIndexCheck::for_wipe(current.configuration(), NodeId(node_id));
+    assert!(is_check_passed(check(0), &[1, 2, 3]));
+    assert!(!is_check_passed(check(0), &[0, 1, 2, 7, 8]));
+    assert!(check(7).is_none());
+}

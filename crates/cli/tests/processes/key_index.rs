@@ -6,7 +6,7 @@ use std::time::UNIX_EPOCH;
 use nuvale_types::{BlockTime, NodeId};
 
 use crate::reconfiguration::lost_history::recover_with_lost_history;
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TIMEOUT, TestCluster, wait_until};
 use crate::system_faults::prepare_fault;
 use crate::wipe::invoke_wipe;
 
@@ -84,12 +84,9 @@ async fn a_key_that_slow_clocks_have_dated_commits_its_entry_once() {
     append_key("first").await.expect_exit_code(1);
 }
 
-/// A file at the index's path holds two nodes in the state that follows a wipe, until the rebuild ends.
-#[tokio::test]
-async fn the_status_and_a_wipe_count_the_nodes_that_lack_the_key_index() {
-    let mut cluster = TestCluster::start(4).await;
-    assert!(commits_key(&cluster, "first", "60s").await);
-    for node_id in [2, 3].map(NodeId) {
+/// A file at the index's path holds each node in the state that follows a wipe, until the rebuild ends.
+async fn block_key_indexes(cluster: &mut TestCluster, node_ids: &[u16]) {
+    for node_id in node_ids.iter().copied().map(NodeId) {
         let read = format!("read --count 1 --follow --timeout 60s --node {node_id}");
         cluster.invoke_as_auditor(&read).read_json().await;
         cluster.stop_nodes(&[node_id]).await.unwrap();
@@ -98,6 +95,32 @@ async fn the_status_and_a_wipe_count_the_nodes_that_lack_the_key_index() {
         fs::write(path, "").unwrap();
         cluster.start_and_wait().await;
     }
+}
+
+/// The standby node 4 has a complete copy with its index, and answers no lookup.
+#[tokio::test]
+async fn neither_a_wipe_nor_a_change_leaves_too_few_voters_with_a_key_index() {
+    let mut cluster = TestCluster::start(4).await;
+    assert!(commits_key(&cluster, "first", "60s").await);
+    cluster.start_standby_nodes(&[4, 5]).await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    block_key_indexes(&mut cluster, &[2, 3, 5]).await;
+    let refusal = "appends with idempotency keys would stop";
+    invoke_wipe(&cluster, NodeId(1), "10s").expect_error(1, refusal).await;
+    cluster.prepare_change("--demote 1 --promote 5").await;
+    let submit = cluster.invoke_as_operator("configuration submit --timeout 10s change.json");
+    submit.expect_error(1, refusal).await;
+
+    cluster.change_configuration("--demote 2 --promote 4").await;
+    cluster.change_configuration("--demote 1 --promote 5").await;
+    assert!(commits_key(&cluster, "second", "60s").await);
+}
+
+#[tokio::test]
+async fn the_status_and_a_wipe_count_the_nodes_that_lack_the_key_index() {
+    let mut cluster = TestCluster::start(4).await;
+    assert!(commits_key(&cluster, "first", "60s").await);
+    block_key_indexes(&mut cluster, &[2, 3]).await;
     let wait_for_summary = async |expected: &[&str]| {
         wait_until("the summary is as expected", async || {
             let status = cluster.invoke_as_operator("status --json").run().await.parse_lines();

@@ -109,6 +109,7 @@ fn describe_state(served: &ServedLedger) -> proto::ChallengeHistoryResponse {
         certificate: ledger.get_certificate().map(|it| encode(&*it)).unwrap_or_default().into(),
         lost_entry_count: history.map_or(0, |it| it.lost_entry_count + it.missing_entry_count),
         history_gaps: gaps.unwrap_or_default().into(),
+        unindexed_entry_count: ledger.get_status().unindexed_entry_count,
         ..Default::default()
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use nuvale_client::NodeStatus;
 use nuvale_storage::{LogItem, LogReader, RecordKind};
+use nuvale_test_support::expect_failure;
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::{NodeId, generate_random_bytes};
 
@@ -286,6 +287,17 @@ async fn wipe_survivor(cluster: &mut TestCluster, node_id: NodeId) {
     assert_eq!(cluster.wait_for_exit().await.node_id, node_id);
     cluster.start_and_wait().await;
     wait_for_status(cluster, node_id, lacks_only_one_entry).await;
+}
+
+#[tokio::test]
+async fn known_issue_a_survivor_with_lost_blocks_becomes_a_copy_without_an_operator() {
+    let mut cluster = start_with_entries(&["before", DAMAGED_PAYLOAD, "after"]).await;
+    recover_with_damage(&mut cluster, select_blocks).await;
+    wait_for_lost_entry_count(&cluster).await;
+    let is_settled = |status: &NodeStatus| requires_wipe(status) || lacks_only_one_entry(status);
+    wait_for_status(&cluster, NodeId(0), is_settled).await;
+    let verify = cluster.invoke_as_operator("status --verify --node 0 --timeout 10s");
+    expect_failure(verify.run().await.stderr.contains("node 0 has verified its copy"));
 }
 
 #[tokio::test]
