@@ -57,4 +57,4 @@ Writers that try another ingress node first were therefore not built: the detour
 ## Open
 
 A new ingress node gets only the writers of its predecessor, and below 2 MB/s no node sheds any. If the predecessor had none, the leader takes the new node for avoided, and replaces it every 750 ms.
-That moves no writer, but ranks each such node last for 30 s. It happened in a simulation after nodes had paused.
+That moves no writer, but ranks each such node last for 30 s. It happened in a simulation after nodes had paused, and is [fixed](bugs/bug-ingress-roles-rotated-under-skewed-load.md).

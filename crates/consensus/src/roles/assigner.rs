@@ -3,11 +3,11 @@
 //! A node keeps its role until it fails, because moving writers costs handshakes. See
 //! `journal/large-cluster-roles.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nuvale_flow::peer::Roles;
-use nuvale_types::{Height, NodeId, Quorums};
+use nuvale_types::{Height, MemberId, NodeId, Quorums};
 
 use super::collector_reports::CollectorReports;
 use super::scores::{NodeScores, compute_limit};
@@ -23,10 +23,10 @@ const MAX_SLOW_PERIOD_COUNT: u32 = 2;
 const MAX_SLOW_LEADER_PERIOD_COUNT: u32 = 3;
 /// A leader is compared with this share of the median, so that most successors are within the limit.
 const LEADER_REFERENCE_PERCENT: u32 = 150;
-/// Writers avoid an ingress node that originates less than one in this many parts of its share...
-const AVOIDED_SHARE_DIVISOR: usize = 8;
-/// ...in a period with at least this many submissions per ingress node...
-const MIN_SUBMISSIONS_PER_NODE: usize = 32;
+/// Writers avoid an ingress node if the nodes without the role serve this many times as many of its members...
+const AVOIDED_MEMBER_FACTOR: usize = 8;
+/// ...and at least this many...
+const MIN_AVOIDING_MEMBER_COUNT: usize = 4;
 /// ...and it loses its role after this many such periods in a row, within which writers can arrive.
 const MAX_AVOIDED_PERIOD_COUNT: u32 = 3;
 /// A node that has lost a role is the last choice for this long. It may be fast only without one.
@@ -34,8 +34,8 @@ const DEMOTION_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, Default)]
 struct NodeRecord {
-    /// In the current period.
-    originated_bytes: usize,
+    /// Of the submissions that it has originated in the current period.
+    member_ids: BTreeSet<MemberId>,
     slow_period_count: u32,
     avoided_period_count: u32,
     demoted_until: Timestamp,
@@ -54,7 +54,6 @@ pub(super) struct RoleAssigner {
     nodes: BTreeMap<NodeId, NodeRecord>,
     /// `None` before the first proposal.
     period_end: Option<Timestamp>,
-    submission_count: usize,
 }
 
 impl RoleAssigner {
@@ -69,13 +68,28 @@ impl RoleAssigner {
             collector_reports: CollectorReports::default(),
             nodes: voters.map(|node| (node.id, NodeRecord::default())).collect(),
             period_end: None,
-            submission_count: 0,
         }
     }
 
-    pub fn record_batch(&mut self, origin: NodeId, bytes: usize, submission_count: usize) {
-        self.submission_count += submission_count;
-        self.nodes.entry(origin).and_modify(|node| node.originated_bytes += bytes);
+    pub fn record_batch(&mut self, origin: NodeId, member_ids: impl Iterator<Item = MemberId>) {
+        self.nodes.entry(origin).and_modify(|node| node.member_ids.extend(member_ids));
+    }
+
+    /// Few or uneven members leave an ingress node idle too, and its successor would be as idle.
+    fn list_avoided_nodes(&self, roles: &Roles) -> Vec<NodeId> {
+        let mut avoiding_counts = vec![0; roles.ingress_ids.len()];
+        let others = self.nodes.iter().filter(|(node_id, _)| !roles.is_ingress(**node_id));
+        for member_id in BTreeSet::from_iter(others.flat_map(|(_, node)| &node.member_ids)) {
+            // The first node that `nuvale_flow::Ingress` suggests to the member.
+            if let Some(index) = (member_id.0 as usize).checked_rem(avoiding_counts.len()) {
+                avoiding_counts[index] += 1;
+            }
+        }
+        let is_avoided = |(node_id, count): &(&NodeId, usize)| {
+            let served_count = self.nodes.get(node_id).map_or(0, |node| node.member_ids.len());
+            *count >= MIN_AVOIDING_MEMBER_COUNT.max(AVOIDED_MEMBER_FACTOR * served_count)
+        };
+        roles.ingress_ids.iter().zip(avoiding_counts).filter(is_avoided).map(|it| *it.0).collect()
     }
 
     pub fn demote_node(&mut self, node_id: NodeId, now: Timestamp) {
@@ -113,12 +127,7 @@ impl RoleAssigner {
         let leader_id = self.leader_id;
         self.scores.end_period(|node_id| node_id == leader_id || peers.is_current(node_id), now);
         let median = self.find_median_score(peers);
-        let total_bytes: usize = self.nodes.values().map(|node| node.originated_bytes).sum();
-        let min_bytes =
-            match self.submission_count >= MIN_SUBMISSIONS_PER_NODE * self.ingress_node_count {
-                true => total_bytes / (AVOIDED_SHARE_DIVISOR * self.ingress_node_count).max(1),
-                false => 0,
-            };
+        let avoided_ids = self.list_avoided_nodes(roles);
         let limit = median.map_or(Duration::MAX, |it| compute_limit(self.get_reference(roles, it)));
         let leader_limit =
             median.map_or(Duration::MAX, |it| compute_limit(it * LEADER_REFERENCE_PERCENT / 100));
@@ -132,13 +141,13 @@ impl RoleAssigner {
             let is_slow = score.map_or(median.is_some(), |it| {
                 it.latest > limit && (it.average > limit || !needs_average)
             });
-            let is_avoided = roles.is_ingress(*node_id) && node.originated_bytes < min_bytes;
+            let is_avoided = avoided_ids.contains(node_id);
             node.slow_period_count = count_period(node.slow_period_count, is_slow);
             node.avoided_period_count = count_period(node.avoided_period_count, is_avoided);
-            node.originated_bytes = 0;
+            node.member_ids.clear();
         }
         self.collector_reports.end_period();
-        (self.period_end, self.submission_count) = (Some(now + PERIOD), 0);
+        self.period_end = Some(now + PERIOD);
     }
 
     /// The average scores of the current followers that have one.

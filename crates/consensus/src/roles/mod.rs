@@ -245,9 +245,8 @@ impl RoleTracker {
     pub fn record_commit(&mut self, commit: &Commit) {
         let Some(assigner) = &mut self.assigner else { return };
         for batch in commit.blocks.iter().flat_map(|block| &block.full_block.batches) {
-            let (bytes, submission_count) =
-                (batch.get_uncompressed_bytes(), batch.submissions().len());
-            assigner.record_batch(batch.header().origin, bytes, submission_count);
+            let member_ids = batch.submissions().iter().map(|it| it.stream().member_id);
+            assigner.record_batch(batch.header().origin, member_ids);
         }
     }
 }

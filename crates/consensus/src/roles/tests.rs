@@ -155,14 +155,32 @@ fn a_disconnected_node_loses_its_role_with_the_next_proposal() {
     assert_eq!(leader.list_ingress_ids(), [29, 28, 27, 22, 25, 24]);
 }
 
+/// For a second, `get_origin` serves each of `member_count` members.
+fn run_members(leader: &mut TestNode, member_count: u32, get_origin: impl Fn(u32) -> u16) {
+    for _ in 0..4 {
+        let assigner = leader.tracker.assigner.as_mut().unwrap();
+        for id in 0..member_count {
+            assigner.record_batch(
+                NodeId(get_origin(id)),
+                [nuvale_types::MemberId(id); 100].into_iter(),
+            );
+        }
+        leader.run_for(PERIOD, get_usual_latency_us);
+    }
+}
+
+#[test]
+fn an_ingress_node_that_is_idle_under_a_skewed_load_keeps_its_role() {
+    let mut leader = TestNode::start_leader();
+    run_members(&mut leader, 2, |id| 29 - id as u16);
+    run_members(&mut leader, 400, |id| 28 - id as u16 % 5);
+    assert_eq!(leader.list_ingress_ids(), [29, 28, 27, 26, 25, 24]);
+}
+
 #[test]
 fn a_fast_ingress_node_that_writers_avoid_loses_its_role_within_a_second() {
     let mut leader = TestNode::start_leader();
-    for _ in 0..4 {
-        let assigner = leader.tracker.assigner.as_mut().unwrap();
-        (24..29).for_each(|id| assigner.record_batch(NodeId(id), 50_000, 100));
-        leader.run_for(PERIOD, get_usual_latency_us);
-    }
+    run_members(&mut leader, 40, |id| if id % 6 == 0 { 5 } else { 29 - id as u16 % 6 });
     assert_eq!(leader.list_ingress_ids(), [23, 28, 27, 26, 25, 24]);
 }
 
