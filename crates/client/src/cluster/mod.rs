@@ -2,6 +2,7 @@
 
 mod certificate_cache;
 mod epoch_lease;
+mod query_limiter;
 mod quorum_rounds;
 
 use std::io::ErrorKind::{
@@ -29,6 +30,7 @@ use parking_lot::{Mutex, RwLock};
 use self::certificate_cache::CertificateCache;
 use self::epoch_lease::EpochLease;
 pub(crate) use self::epoch_lease::{ClockReading, MAX_EPOCH_LEASE_DURATION};
+pub(crate) use self::query_limiter::QueryPermit;
 use self::quorum_rounds::QuorumRounds;
 pub(crate) use self::quorum_rounds::Round;
 use crate::parallel::run_on_new_thread;

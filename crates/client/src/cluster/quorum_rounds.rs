@@ -4,8 +4,11 @@ use std::sync::atomic::AtomicU64;
 
 use tokio::sync::Mutex;
 
+use super::query_limiter::QueryLimiter;
+
 #[derive(Default)]
 pub(crate) struct QuorumRounds {
+    pub limiter: QueryLimiter,
     pub started_count: AtomicU64,
     /// Locked while a request asks a quorum.
     pub last_round: Mutex<Option<Round>>,

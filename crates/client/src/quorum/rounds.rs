@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::MutexGuard;
 
-use crate::cluster::Round;
+use crate::cluster::{QueryPermit, Round};
 use crate::{Client, Error};
 
 /// The longest wait for another request's query, whose client may be stalled or have a revoked key.
@@ -22,6 +22,13 @@ pub(crate) enum QuorumAccess<'cluster> {
 }
 
 impl Client {
+    /// For a query that connects to `max_faulty + 1` nodes or more.
+    pub(crate) async fn acquire_query_permit(&self) -> Option<QueryPermit<'_>> {
+        let connection_count = 1 + self.cluster().get_committee().quorums().max_faulty;
+        let max_wait = MAX_WAIT.min(self.0.options.timeout / 4);
+        self.cluster().get_quorum_rounds().limiter.acquire_permit(connection_count, max_wait).await
+    }
+
     pub(crate) async fn acquire_quorum_access(&self) -> Result<QuorumAccess<'_>, Error> {
         let rounds = self.cluster().get_quorum_rounds();
         // A round that started before this call may lack an entry that was acknowledged since.

@@ -14,6 +14,7 @@ use nuvale_types::{StreamHead, StreamKey};
 
 use super::entry_query::CertificateChoice;
 use crate::client::Node;
+use crate::cluster::QueryPermit;
 use crate::quorum::AnswerLength;
 use crate::quorum::QuorumAccess;
 use crate::{Client, Error, NodeError, TrustedCheckpoint};
@@ -109,6 +110,13 @@ impl Client {
     }
 
     async fn confirm_head(&self, stream: StreamKey) -> Result<StreamHead, Error> {
+        let permit = self.acquire_query_permit().await;
+        let head = self.query_head(stream).await?;
+        permit.into_iter().for_each(QueryPermit::record_success);
+        Ok(head)
+    }
+
+    async fn query_head(&self, stream: StreamKey) -> Result<StreamHead, Error> {
         let _guard = match self.acquire_quorum_access().await? {
             QuorumAccess::Direct(guard) => guard,
             QuorumAccess::SharedSize(size) => {
