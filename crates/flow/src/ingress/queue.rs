@@ -1,7 +1,7 @@
 //! The submissions that wait for credit, in the order of self-clocked fair queueing by member.
 //!
 //! Members that keep submissions waiting get equal bytes. A member that sends less waits for none
-//! of their backlog.
+//! of their backlog. After an outage, the order is that of arrival: see [`super::recovery`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,13 +26,14 @@ pub struct Queued {
 pub struct FairQueue {
     /// Each of these members is in `turns` or in `blocked_members`.
     members: HashMap<MemberId, BTreeMap<QueueKey, Queued>>,
-    /// By the bytes that the member will have been served with its oldest submission.
+    /// By the bytes that the member will have been served with its oldest submission, or by that one's key.
     turns: BTreeSet<(u64, MemberId)>,
     /// The members that have used up their own credit.
     blocked_members: Vec<MemberId>,
     /// Of the last turn.
     served_bytes: u64,
     arrival_count: u64,
+    is_in_arrival_order: bool,
 }
 
 impl FairQueue {
@@ -52,9 +53,17 @@ impl FairQueue {
         self.arrival_count
     }
 
+    pub fn set_arrival_order(&mut self, is_enabled: bool) {
+        if std::mem::replace(&mut self.is_in_arrival_order, is_enabled) != is_enabled {
+            std::mem::take(&mut self.turns).into_iter().for_each(|(_, id)| self.schedule_turn(id));
+        }
+    }
+
     fn schedule_turn(&mut self, member_id: MemberId) {
-        if let Some(oldest) = self.members[&member_id].values().next() {
-            self.turns.insert((self.served_bytes + get_cost(&oldest.submission) as u64, member_id));
+        if let Some((key, oldest)) = self.members[&member_id].first_key_value() {
+            let served_bytes = self.served_bytes + get_cost(&oldest.submission) as u64;
+            self.turns
+                .insert((if self.is_in_arrival_order { *key } else { served_bytes }, member_id));
         } else {
             self.members.remove(&member_id);
         }

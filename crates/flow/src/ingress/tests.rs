@@ -245,12 +245,44 @@ fn latency_that_other_origins_cause_does_not_limit_a_steady_rate() {
 }
 
 #[test]
-fn lasting_overload_does_not_raise_the_target_latency() {
+fn lasting_overload_queues_no_more_than_the_budget_of_its_member() {
     let (bytes_per_ms, latency) =
         World::new().run_saturated(10_000, Duration::from_millis(2), 35_000);
     assert!(bytes_per_ms > 9000, "{bytes_per_ms} bytes per ms");
-    // The fixed part alone takes 105 ms at this rate.
-    assert!(latency < Duration::from_millis(200), "{latency:?}");
+    // A sixth of 16 MiB, and a quarter of that again, take 350 ms at this rate.
+    assert!(latency < Duration::from_millis(360), "{latency:?}");
+}
+
+/// Member 0 queues long submissions, and then member 1 a short one. Returns whose is admitted first.
+fn find_first_admitted_member(idle_duration: Duration, outage_duration: Duration) -> u32 {
+    let mut world = World::new();
+    world.now += idle_duration;
+    let used_members = 3..10;
+    used_members.for_each(|member_index| {
+        let submissions =
+            Vec::from_iter((0..10).map(|_| Ok(world.sign_next(member_index, LARGE_BYTES))));
+        world.ingress.handle_request(world.calls[member_index].0, submissions, world.now);
+    });
+    let first_batches = world.take_batches();
+    world.send_next(0, LARGE_BYTES);
+    world.send_next(1, 500);
+    world.now += outage_duration;
+    world.commit_batches(first_batches);
+    let mut member_ids = Vec::new();
+    while let batches @ [_, ..] = world.take_batches().as_slice() {
+        member_ids.extend(
+            batches.iter().flat_map(|it| it.submissions()).map(|it| it.stream().member_id.0),
+        );
+        world.now += Duration::from_millis(100);
+        world.commit_batches(batches.to_vec());
+    }
+    member_ids.into_iter().find(|id| *id < 2).unwrap()
+}
+
+#[test]
+fn the_backlog_of_an_outage_is_admitted_in_the_order_of_arrival() {
+    let cases = [(0, 1), (0, 5), (20, 1)].map(|it| [it.0, it.1].map(Duration::from_secs));
+    assert_eq!(cases.map(|[idle, outage]| find_first_admitted_member(idle, outage)), [1, 0, 1]);
 }
 
 #[test]
