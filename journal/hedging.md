@@ -81,3 +81,44 @@ Simulated, with all nodes down from second 4 to 9. Each cell has seeds 1 and 5. 
 [outage-recovery.md](outage-recovery.md#stragglers) has the remaining failures.
 
 **Cost.** A lone writer on a cluster that always takes over 25 ms tries two other nodes every 30 s. In a large cluster, three faulty nodes can raise the limit of a process that uses no others, for that long, [up to 100 ms](faulty-role-holders.md).
+
+## Moves only after a comparison
+
+**Problem.** The latency limit moved a writer to an arbitrary node, without evidence that it was faster. For a process with one writer it was 25 ms, so at the peak that writer left two healthy nodes every 30 s, and met the faulty ones.
+On 100 separate machines, a stall of the whole cluster moved the writers from the ingress nodes to all others, and they did not return, because each move marked its node for the whole process.
+
+**Design.** Receipts move no writer. They only decide when it hedges, and two won hedges move it. Three things had made a hedge no fair comparison:
+
+| Flaw | Change |
+|---|---|
+| Against a node that lags steadily, the oldest submission is about to be answered, so its copy loses | The standby gets every submission that has had the *head start*, and the last one decides |
+| Both nodes see the same commit, so between equal nodes the first answer is chance | A standby that only answers first must lead by half of the head start |
+| A delay that follows the writer's own receipts lets a faulty node raise it | A *race*: when a node's latency has doubled, and every 20 s, one writer hedges after the head start, to two standbys in turn. None is needed within twice the latency of `f + 1` nodes |
+
+Deleted: the move at the limit, the rank that a node keeps after its writers have left, the sampling of unconfirmed latencies, the test for a cheap move, the rule for late receipts, and the three exceptions above 150 ms.
+A lost hedge now clears the node's mark. The group interval no longer counts as latency, and a writer follows it only up to its hedge delay.
+
+Options that lost on paper: a delay that each lost hedge raises can be ratcheted up by a node that is always just fast enough. A trial of another node is a move without evidence.
+
+**What failed**, simulated on `measured` unless stated:
+
+| Attempt | Result |
+|---|---|
+| Hedges by age also in a backlog, and a race after each move | An overloading writer wins on any idle node. In an overload, 835 of 4,672 MB sent were copies, and moves resent more. Without that, 158 of 2,824 in a milder one |
+| A fixed head start of 25 ms | On links that the load almost fills, noise won races, and one seed of eight failed appends |
+| Half of the latency, and races at every doubling | That seed passed, and another had a median of 521 ms against 255 |
+| A fixed margin of 25 ms | Writers stayed on two nodes that send 20 ms late |
+| One standby per race | A writer whose standby was faulty too stayed for a second, while its own receipts raised its hedge delay |
+| One win per move, or a delay of 1.5 times the latency | No better on five and two seeds, with up to twice the moves |
+
+**Results.** p99 in ms of one run each, with a fixed head start. The changes after it ran only in the tests.
+
+| Case | Before | After |
+|---|---|---|
+| Two nodes withhold batches, a process per member, seeds 1 to 3 | 1,397, 279, 151 | 109, 563, 173 |
+| No fault, 4,000 connections, two machines that cannot keep up, seeds 1 and 5 | 949, 992 | 1,691, 208 |
+
+So the simulations show no gain beyond their noise in those cases. Against scripted nodes, a lone writer on a cluster of 26 to 300 ms never moves, and opens at most eight calls a minute.
+
+**Costs.** A faulty node can add one hedge delay to its writers' groups, and keep them while it is less than twice as slow as the others, or 25 to 38 ms later. A standby can still win by lying about `is_origin`, and a race now asks one while the writer's node is healthy.
+A return to the preferred node and a suggested move still have no comparison before them, and one win undoes them.

@@ -8,8 +8,7 @@ use nuvale_types::{BargingMutex, BargingRwLock, Committee, Digest, NodeId};
 
 use crate::Timestamp;
 use crate::proximity::Proximity;
-use crate::timeouts::MAX_PROBE_TIMEOUT;
-use crate::writer::{NodeLatencies, ReceiptTiming};
+use crate::writer::NodeLatencies;
 
 /// How long after a fault no writer tries to return to the node.
 const RETURN_DELAY: Duration = Duration::from_secs(2);
@@ -76,14 +75,16 @@ impl ClusterHealth {
         self.lock_nodes().try_take_retry(node_id, now)
     }
 
-    /// Returns whether the writer should leave the node.
-    pub(crate) fn record_receipt(&self, receipt: ReceiptTiming, now: Timestamp) -> bool {
+    /// Returns whether the writer should start a race.
+    pub(crate) fn record_receipt(
+        &self,
+        node_id: NodeId,
+        latency: Duration,
+        has_backlog: bool,
+        now: Timestamp,
+    ) -> bool {
         let max_faulty = self.0.0.read().quorums().max_faulty;
-        self.lock_nodes().latencies.record_receipt(receipt, max_faulty, now)
-    }
-
-    pub(crate) fn get_hedge_delay(&self, now: Timestamp) -> Duration {
-        self.lock_nodes().latencies.get_limit(now).min(MAX_PROBE_TIMEOUT)
+        self.lock_nodes().latencies.record_receipt(node_id, latency, has_backlog, max_faulty, now)
     }
 
     pub(crate) fn get_committee(&self) -> Arc<Committee> {
@@ -132,7 +133,7 @@ struct NodeHealth {
 pub(crate) struct Health {
     nodes: BTreeMap<NodeId, NodeHealth>,
     pub proximity: Proximity,
-    latencies: NodeLatencies,
+    pub latencies: NodeLatencies,
 }
 
 impl Health {

@@ -90,6 +90,8 @@ impl Router {
 pub(crate) struct Rotation {
     pub router: Router,
     seed: u64,
+    /// Changes the order of the nodes, or a faulty standby could lose every race against a faulty node.
+    pub race_count: u64,
     /// The nodes that were tried since every node last had its turn.
     tried_nodes: Vec<NodeId>,
     /// Since the last success. An attempt that the retry budget refuses counts too.
@@ -106,6 +108,7 @@ impl Rotation {
         Self {
             router,
             seed,
+            race_count: 0,
             tried_nodes,
             failure_count,
             last_failure,
@@ -196,7 +199,8 @@ impl Rotation {
         let voters = committee.configuration().nodes.iter().map(|node| node.id);
         let candidates = voters.chain([preferred]).filter(|id| !excluded.contains(id));
         let health = self.router.health.lock_nodes();
-        health.choose_node(candidates, preferred, self.seed, now).unwrap_or(preferred)
+        let seed = self.seed + (self.race_count << u32::BITS);
+        health.choose_node(candidates, preferred, seed, now).unwrap_or(preferred)
     }
 
     /// Like [`Rotation::choose_node`]. Fails with a delay if this is a retry, every candidate has a

@@ -21,9 +21,6 @@ pub const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub const MAX_PROBES: usize = 2;
 /// A node that answers within this latency is never slow.
 pub const SLOW_LATENCY: Duration = Duration::from_millis(25);
-/// A higher latency limit can mean that the nodes' links are full. Every node receives each hedge and resend, so
-/// writers then send fewer. See `journal/faulty-origins.md`.
-pub const MAX_UNCONGESTED_LIMIT: Duration = Duration::from_millis(150);
 /// Failures that take no backoff, because they may be those of single nodes.
 pub const IMMEDIATE_RETRY_COUNT: u32 = 2;
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(1));

@@ -25,7 +25,6 @@ enum TimeoutRestart {
     Never,
     /// A pause of the caller, during which the caller's earlier calls could not proceed either.
     OnPause,
-    OnPauseOrCommit,
 }
 
 /// Appends one input without a gap: after an entry has timed out, the later ones commit only if it does.
@@ -37,6 +36,8 @@ pub struct AppendChain {
     /// Assigned with the turn.
     chain_id: Option<u64>,
     is_entry_limit_confirmed: bool,
+    /// False for a single call that only waits for its turn.
+    has_chained_entry: bool,
     /// Whether the newest entry has not reached the inbox, so that dropping the chain cancels it.
     has_waiting_entry: bool,
     /// Why an entry was not queued. Every later one is rejected too.
@@ -58,24 +59,24 @@ impl AppendChain {
             call_index,
             chain_id: None,
             is_entry_limit_confirmed: false,
+            has_chained_entry: false,
             has_waiting_entry: false,
             failure: None,
         }
     }
 
-    /// Like [`super::StreamWriter::append_when_ready`], for the next entry of the chain. Each commit during
-    /// the wait restarts the timeout, so an input of any length succeeds.
+    /// Like [`super::StreamWriter::append_when_ready`], for the next entry of the chain. Each entry has its own
+    /// timeout from its call, so an input of any length succeeds.
     ///
     /// If the call is cancelled, the chain's next entry replaces `payload`.
     pub fn append_when_ready(&mut self, payload: Bytes) -> impl Future<Output = PendingAppend> {
         // The chain already precedes later calls, so a future that is never polled counts as cancelled.
-        self.has_waiting_entry = true;
+        (self.has_waiting_entry, self.has_chained_entry) = (true, true);
         self.append_next_entry(payload)
     }
 
     async fn append_next_entry(&mut self, payload: Bytes) -> PendingAppend {
-        let deadline =
-            self.wait_for_admission(Some(payload.len()), TimeoutRestart::OnPauseOrCommit).await;
+        let deadline = self.wait_for_admission(Some(payload.len()), TimeoutRestart::OnPause).await;
         self.queue_entry(payload, deadline, self.chain_id)
     }
 
@@ -134,10 +135,8 @@ impl AppendChain {
                 let check_time = deadline.min(read_time() + interval);
                 let result = timeout_at(convert_to_instant(check_time), &mut admission).await;
                 let now = read_time();
-                if restart != TimeoutRestart::Never && now > check_time + interval {
+                if restart == TimeoutRestart::OnPause && now > check_time + interval {
                     deadline = now + inbox.timeout;
-                } else if restart == TimeoutRestart::OnPauseOrCommit {
-                    deadline = deadline.max(inbox.get_last_commit_time() + inbox.timeout);
                 }
                 match result {
                     Ok(result) => break result.err(),
@@ -164,7 +163,7 @@ impl AppendChain {
             Box::pin(client.fetch_epochs_until(is_allowed)).await?;
             self.is_entry_limit_confirmed = !is_allowed();
         }
-        self.inbox.wait_for_space().await;
+        self.inbox.wait_for_space(self.has_chained_entry).await;
         Ok(())
     }
 

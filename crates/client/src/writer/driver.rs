@@ -301,10 +301,7 @@ impl Driver {
                 if !page.is_empty() {
                     self.short_page_count = if is_short { self.short_page_count + 1 } else { 0 };
                 }
-                // The admission window counts bytes, but a repeat can take a round trip per 32 entries.
-                if self.writer.handle_page(call_id, query, page, read_time()) {
-                    self.writer.postpone_chains(|| self.inbox.renew_deadline());
-                }
+                self.writer.handle_page(call_id, query, page, read_time());
                 if self.short_page_count > MAX_SHORT_PAGES && !self.client.is_pinned() {
                     self.short_page_count = 0;
                     let error = NodeError::Unavailable("its pages are short".into());

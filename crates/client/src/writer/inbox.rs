@@ -18,6 +18,10 @@ use super::{Completion, CompletionCallback, ConditionalOutcome, StreamOptions};
 use crate::clock::{convert_to_instant, read_time};
 use crate::{AppendError, Client, CommittedEntry, Error, NodeError, Rejection};
 
+/// Any page of receipts may end after 32 entries. So a chain queues only this many possible
+/// repeats besides those that a page has proved, and each needs one more page at most.
+const MAX_UNPROVED_REPEATS: usize = 16;
+
 /// Where an entry's outcome goes.
 pub(super) enum Recipient {
     Future(oneshot::Sender<Result<CommittedEntry, AppendError>>),
@@ -138,7 +142,11 @@ impl State {
 
     /// Includes the entries that the task has not taken.
     fn get_backlog(&self) -> Backlog {
-        Backlog { queued_bytes: self.entry_bytes + self.backlog.queued_bytes, ..self.backlog }
+        Backlog {
+            queued_bytes: self.entry_bytes + self.backlog.queued_bytes,
+            queued_count: self.entries.len() + self.backlog.queued_count,
+            ..self.backlog
+        }
     }
 }
 
@@ -391,15 +399,19 @@ impl Inbox {
         })
     }
 
-    fn must_wait(&self, state: &State) -> bool {
-        let is_long = state.get_backlog().queued_bytes >= state.window.get_limit_bytes();
+    fn must_wait(&self, state: &State, is_chain: bool) -> bool {
+        let Backlog { queued_bytes, queued_count, proved_count, .. } = state.get_backlog();
+        let is_long = queued_bytes >= state.window.get_limit_bytes()
+            || is_chain
+                && state.may_repeat_entries
+                && queued_count >= proved_count + MAX_UNPROVED_REPEATS;
         !state.has_task_failed && (is_long || self.check_space(state, 0).is_err())
     }
 
-    pub async fn wait_for_space(&self) {
+    pub async fn wait_for_space(&self, is_chain: bool) {
         loop {
             let notified = self.has_space.notified();
-            if !self.must_wait(&self.state.lock()) {
+            if !self.must_wait(&self.state.lock(), is_chain) {
                 return;
             }
             notified.await;
@@ -441,20 +453,6 @@ impl Inbox {
         self.state.lock().convert_rejection(rejection)
     }
 
-    pub fn get_last_commit_time(&self) -> Timestamp {
-        self.state.lock().window.last_commit_time
-    }
-
-    /// Returns a deadline of a whole timeout from now, which later entries cannot precede. Returns `None`
-    /// if the task has not taken every entry.
-    pub fn renew_deadline(&self) -> Option<Timestamp> {
-        let mut state = self.state.lock();
-        state.entries.is_empty().then(|| {
-            state.last_deadline = state.last_deadline.max(read_time() + self.timeout);
-            state.last_deadline
-        })
-    }
-
     pub fn get_last_deadline(&self) -> Timestamp {
         self.state.lock().last_deadline
     }
@@ -488,13 +486,14 @@ impl Inbox {
         let mut state = self.state.lock();
         std::mem::swap(&mut state.entries, entries);
         state.backlog.queued_bytes += std::mem::take(&mut state.entry_bytes);
+        state.backlog.queued_count += entries.len();
         state.backlog.wake_time = None;
         (state.arrival_time.take(), state.is_closed && state.open_chain_count == 0)
     }
 
     pub fn publish_backlog(&self, backlog: Backlog, node_id: NodeId, now: Timestamp) {
         let mut state = self.state.lock();
-        let was_full = self.must_wait(&state);
+        let was_full = self.must_wait(&state, true);
         (state.backlog, state.node_id) = (backlog, node_id);
         if !state.entries.is_empty() && backlog.wake_time.is_some_and(|time| time <= now) {
             self.writer.wake_task();

@@ -280,9 +280,9 @@ impl StreamWriter {
     }
 
     /// Returns when the queue is below its limit, and below what the writer commits in an eighth of the
-    /// timeout: 256 KiB to 8 MiB.
+    /// timeout: 128 KiB to 8 MiB.
     pub async fn wait_for_space(&self) {
-        self.inbox.wait_for_space().await;
+        self.inbox.wait_for_space(false).await;
     }
 }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use nuvale_flow::Timestamp;
 
-/// One full submission.
-const MIN_WINDOW_BYTES: usize = 256 << 10;
+/// An entry can wait for one window, and then commit with the next.
+const MIN_WINDOW_BYTES: usize = 128 << 10;
 /// Twice what a writer has in flight.
 const MAX_WINDOW_BYTES: usize = 8 << 20;
 const INTERVALS_PER_TIMEOUT: u32 = 8;
@@ -18,7 +18,6 @@ pub(super) struct AdmissionWindow {
     /// Of the current interval and of the one before it.
     current_bytes: usize,
     previous_bytes: usize,
-    pub last_commit_time: Timestamp,
 }
 
 impl AdmissionWindow {
@@ -28,7 +27,6 @@ impl AdmissionWindow {
             interval_end: Timestamp::ZERO,
             current_bytes: 0,
             previous_bytes: 0,
-            last_commit_time: Timestamp::ZERO,
         }
     }
 
@@ -38,7 +36,6 @@ impl AdmissionWindow {
             self.interval_end = now + self.interval;
         }
         self.current_bytes += byte_count;
-        self.last_commit_time = now;
     }
 
     pub fn get_limit_bytes(&self) -> usize {

@@ -176,20 +176,15 @@ async fn an_append_behind_a_chain_keeps_its_own_deadline() {
     assert!(poll!(&mut first).is_pending());
 }
 
-/// Expected to fail: each commit restarts the timeout of a chain that waits for space.
 #[tokio::test]
-async fn known_issue_a_waiting_chain_ends_within_its_timeout() {
-    // A stall of this length would fail the calls, as a correct timeout does.
-    let timeout = 10 * SHORT_TIMEOUT;
+async fn commits_do_not_extend_the_timeout_of_a_waiting_chain() {
     let mock = MockCluster::start().await;
-    mock.set_all_behaviors(&Behavior::DelayReceipts(timeout / 100));
-    let client = mock.build_client_with(ClientOptions { timeout, ..Default::default() });
-    let options = StreamOptions { max_queued_bytes: 1, ..Default::default() };
-    let writer = client.open_stream(STREAM.stream_id, options).await.unwrap();
+    let writer = open_writer(&mock, None, SHORT_TIMEOUT).await;
+    // At most 20 entries commit per timeout. A slow machine only makes the last call fail sooner.
+    mock.set_all_behaviors(&Behavior::DelayReceipts(SHORT_TIMEOUT / 20));
     let append = async |payload| writer.start_chain().append_when_ready(payload).await.await;
-    // One entry commits at a time, so the last one waits for at least 1.2 timeouts.
-    let results = join_all(build_payloads("entry", 121).into_iter().map(append)).await;
-    nuvale_test_support::expect_failure(results.last().unwrap().is_err());
+    let last = join_all(build_payloads("entry", 200).into_iter().map(append)).await.pop().unwrap();
+    assert!(matches!(last, Err(AppendError::Rejected(Rejection::NotSent(_)))), "{last:?}");
 }
 
 #[tokio::test]

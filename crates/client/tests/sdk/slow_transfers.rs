@@ -351,11 +351,13 @@ async fn a_chain_continues_a_repeat_for_as_long_as_pages_prove_its_entries() {
 }
 
 #[tokio::test]
-async fn pages_do_not_extend_the_timeout_of_an_append_behind_a_chain() {
+async fn a_chain_queues_no_repeat_that_needs_more_pages_than_its_timeout_allows() {
     let (_mock, writer, payloads) = start_slow_repeat().await;
-    let _pending = queue_chain(&writer, &payloads).await;
-    let error = writer.append("new entry".into()).await.unwrap_err();
-    assert!(format!("{error:?}").contains("Timeout"), "{error:?}");
+    let mut pending = queue_chain(&writer, &payloads).await;
+    // The last call has waited until at most 15 entries lacked their outcomes.
+    assert!(
+        pending[..23].iter_mut().all(|entry| futures::FutureExt::now_or_never(entry).is_some())
+    );
 }
 
 /// The mock has only gRPC, so it simulates a silent connection beside a working read channel.

@@ -160,6 +160,9 @@ pub enum StreamQuery {
 pub struct Backlog {
     /// The cost of the entries that have no outcome.
     pub queued_bytes: usize,
+    pub queued_count: usize,
+    /// The committed entries that the writer has read ahead, and will compare with its next entries.
+    pub proved_count: usize,
     /// A lower limit that applies during lasting overload.
     pub overload_limit: Option<usize>,
     /// From when a new entry needs [`crate::Writer::advance`] at once. `None` if it could not be

@@ -34,12 +34,11 @@ pub use self::key_queue::{
 };
 pub use self::keyed_streams::HeadRequest;
 use self::keyed_streams::StreamChoice;
-pub(crate) use self::latencies::{NodeLatencies, ReceiptTiming};
+pub(crate) use self::latencies::NodeLatencies;
 use self::machine::Machine;
 use self::overload::OverloadDetector;
 use self::pacing::Pacing;
 use self::routing::Routing;
-use crate::ingress::MAX_SUGGESTED_INTERVAL;
 use crate::router::Rotation;
 use crate::{CallId, Failure, Random, Refusal, RefusalReason, Router, Timestamp};
 
@@ -202,11 +201,13 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         }
         let Response { appended, refused, group_interval, suggested_node, is_origin } = response;
         let [oldest, newest] = [appended.first(), appended.last()].map(|it| Some(it?.0.clone()));
+        let queued_bytes = self.machine.queued_bytes();
         let has_progress = self.resolve_entries(now, |machine| {
             for (transmission, position, proof) in appended {
                 machine.handle_appended(&transmission.submission, position, proof);
             }
         });
+        self.repay_hedge_debt(queued_bytes - self.machine.queued_bytes());
         let mut is_hedge_refused = false;
         for (transmission, Refusal { reason, retry_after, .. }) in refused {
             match (is_current, reason) {
@@ -222,52 +223,44 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             }
         }
         if is_current {
-            self.machine.pacing.suggested_interval = group_interval.min(MAX_SUGGESTED_INTERVAL);
+            self.machine.pacing.suggested_interval = self.limit_group_interval(group_interval);
             suggested_node.into_iter().for_each(|node_id| self.handle_suggested_node(node_id, now));
+            newest.iter().for_each(|transmission| self.revoke_narrow_wins(transmission, now));
             if let Some(transmission) = oldest.filter(|_| has_progress) {
-                if !newest.is_some_and(|newest| self.is_receipt_late(&newest, now)) {
-                    self.end_stall();
-                }
                 self.record_receipt(&transmission, now);
             }
-        } else if has_progress || is_hedge_refused {
+        } else if is_hedge_refused {
             self.record_hedge_result(call_id, true, now);
-        } else if let Some(transmission) = oldest {
-            self.record_standby_receipt(call_id, &transmission, is_origin, now);
+        } else if let Some(transmission) = newest {
+            self.record_standby_receipt(call_id, &transmission, has_progress, is_origin, now);
         }
     }
 
-    /// `page` is the verified result of `query`, and may be incomplete. Returns whether entries have committed.
+    /// `page` is the verified result of `query`, and may be incomplete.
     pub fn handle_page(
         &mut self,
         call_id: CallId,
         query: StreamQuery,
         page: Vec<ProvedEntry<Proof>>,
         now: Timestamp,
-    ) -> bool {
-        let mut has_progress = false;
+    ) {
         let apply_page = |page| move |machine: &mut Machine<_, _>| machine.handle_page(query, page);
         if let Some(call) = self.routing.find_current_call(call_id) {
             call.has_query = false;
-            has_progress = self.resolve_entries(now, apply_page(page));
-            if has_progress {
+            if self.resolve_entries(now, apply_page(page)) {
                 self.end_stall();
             }
         } else if let Some(call) = self.routing.find_standby_call(call_id) {
             call.has_query = false;
             let (has_lookup, sequence) =
                 (self.machine.has_lookup(), self.machine.get_next_sequence());
-            has_progress = self.resolve_entries(now, apply_page(page));
-            let has_won = has_lookup || self.machine.get_next_sequence() > sequence;
-            self.record_hedge_result(call_id, has_won, now);
+            self.resolve_entries(now, apply_page(page));
+            if has_lookup {
+                self.record_hedge_result(call_id, true, now);
+            } else if self.machine.get_next_sequence() > sequence {
+                self.record_standby_progress(call_id, now);
+            }
         }
-        has_progress
-    }
-
-    /// If every waiting entry is of a chain, gives them the result of `renew_deadline`. Later entries must
-    /// not have an earlier deadline.
-    pub fn postpone_chains(&mut self, renew_deadline: impl FnOnce() -> Option<Timestamp>) {
-        self.machine.postpone_chains(renew_deadline);
     }
 
     /// No entry that `committee` does not admit is signed or sent again, unless its sequence number is committed.
@@ -380,6 +373,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     pub fn get_backlog(&self, now: Timestamp) -> Backlog {
         Backlog {
             queued_bytes: self.machine.get_awaited_bytes(),
+            queued_count: self.machine.get_awaited_count(),
+            proved_count: self.machine.get_unmatched_count(),
             overload_limit: self.overload.get_limit(),
             group_delay: match self.machine.has_unsigned_entries() {
                 true => Duration::ZERO,

@@ -1,21 +1,20 @@
 //! Decides which node gets a writer's submissions.
 //!
-//! A writer *hedges* an overdue submission: it keeps its call, and sends a copy on a standby call to
-//! another node. The standby *wins* if it proves the submission first, or if its copy is the one that
-//! commits. The writer leaves its node after two wins, or when [`super::NodeLatencies`] blames the node for
-//! its late receipts. Only a timely receipt ends the hedging, so a node cannot hold a writer by committing a
-//! little. A standby call also prepares a planned move: to the node that the current one suggests, or back to
-//! the preferred one. See `journal/faulty-origins.md`.
+//! A writer *hedges* overdue submissions: it keeps its call, and sends copies on a standby call to another node.
+//! The standby *wins* if its copy of the last one commits, or if it proves that one well before the current node.
+//! The writer leaves a working node only after two wins. A standby call also prepares a planned move: to the node
+//! that the current one suggests, or back to the preferred one. See `journal/hedging.md`.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use nuvale_types::NodeId;
 
-use super::{ReceiptTiming, Transmission, Writer, WriterAction};
+use super::{Transmission, Writer, WriterAction};
 use crate::health::Fault;
+use crate::ingress::MAX_SUGGESTED_INTERVAL;
 use crate::timeouts::{
-    MAX_PROBES, MAX_UNCONGESTED_LIMIT, MIN_PROBE_TIMEOUT, RETURN_BACKOFF, draw_probe_timeout,
+    MAX_PROBES, MIN_PROBE_TIMEOUT, RETURN_BACKOFF, SLOW_LATENCY, draw_probe_timeout,
 };
 use crate::{CallId, ClusterHealth, Failure, Timestamp};
 
@@ -28,13 +27,13 @@ const TIME_PER_IN_FLIGHT_BYTE: Duration = Duration::from_nanos(10);
 /// Every node receives each hedge, so long ones add to the delay of a slow link that the quorum needs.
 /// Hedged bytes are therefore a *debt*, of which each receipt repays one part in this many of its bytes.
 const BYTES_PER_HEDGED_BYTE: usize = 16;
-/// A debt above the start of this range delays the hedges of the next stall.
+/// A debt above the start of this range delays the hedges.
 const HEDGE_DEBT_BYTES: Range<usize> = 64 << 10..320 << 10;
 const TIME_PER_DEBT_BYTE: Duration = Duration::from_micros(8);
 /// A single one may be the standby's luck when an outage ends.
 const WINS_PER_MOVE: u32 = 2;
-/// A move resends what is in flight. More than this can also be the cause of a late receipt.
-const MAX_CHEAP_MOVE_BYTES: usize = 128 << 10;
+/// The first one may be as faulty as the current node.
+const STANDBYS_PER_RACE: u32 = 2;
 
 #[derive(Clone, Copy)]
 pub(super) struct Call {
@@ -48,22 +47,14 @@ pub(super) struct Call {
 struct Standby {
     call: Call,
     is_planned_move: bool,
-    /// The first sequence number of the last hedge.
+    /// The first sequence number of the last copy.
     hedged_sequence: Option<u64>,
     /// It has not answered that hedge yet, and gets no other.
     is_undecided: bool,
     win_count: u32,
+    /// It has proved the last copy first, and wins at this time unless the current node does so too.
+    win_time: Option<Timestamp>,
     has_lost: bool,
-}
-
-/// A time in which entries have waited on the current call, and it has proved none in time.
-#[derive(Clone, Copy)]
-struct Stall {
-    started_at: Timestamp,
-    /// Once set, only a hedge delay above `MAX_UNCONGESTED_LIMIT` revokes it.
-    overdue_at: Option<Timestamp>,
-    /// When the next standby is tried.
-    retry_at: Timestamp,
 }
 
 #[derive(Default)]
@@ -73,16 +64,26 @@ pub(super) struct Routing {
     /// Oldest first. The previous one stays open, because the newest may be as faulty as the current node.
     standbys: Vec<Standby>,
     call_count: u64,
-    stall: Option<Stall>,
-    /// The standby calls since the last commit.
+    /// Since when entries have waited on the current call, and it has proved none.
+    stalled_at: Option<Timestamp>,
+    /// When the next standby may be tried.
+    retry_at: Timestamp,
+    /// Of the last hedge, unless it has won. The submissions that were in flight then get another hedge delay.
+    hedged_at: Timestamp,
+    /// See [`super::NodeLatencies`]. A won hedge starts one too. It lasts until the last standby loses.
+    is_racing: bool,
+    /// The standby calls since the last timely receipt.
     standby_count: u32,
     /// Once between two commits, or a faulty node could hold a writer by breaking other connections.
     has_reconnected: bool,
     reconnect_time: Timestamp,
     health_checked_at: Option<Timestamp>,
+    advanced_at: Timestamp,
     /// As of the last health check.
     hedge_delay: Duration,
     hedge_debt_bytes: usize,
+    /// Of the current call's newest receipt.
+    last_latency: Duration,
     /// Replaces the preferred node.
     suggested_node: Option<NodeId>,
     /// The suggested or preferred node, as of the last health check.
@@ -93,9 +94,17 @@ pub(super) struct Routing {
 }
 
 impl Routing {
-    /// A late receipt then ends the hedging too.
-    fn may_be_congested(&self) -> bool {
-        self.hedge_delay > MAX_UNCONGESTED_LIMIT
+    /// Omits the time that a writer's backlog may take.
+    fn get_overdue_delay(&self) -> Duration {
+        let debt_bytes = self.hedge_debt_bytes.min(HEDGE_DEBT_BYTES.end);
+        let debt_time =
+            TIME_PER_DEBT_BYTE * debt_bytes.saturating_sub(HEDGE_DEBT_BYTES.start) as u32;
+        debt_time + if self.is_racing { self.get_head_start() } else { self.hedge_delay }
+    }
+
+    /// What a standby must make up to win. Less would let the noise of full links move writers.
+    fn get_head_start(&self) -> Duration {
+        (self.last_latency / 2).clamp(SLOW_LATENCY, self.hedge_delay.max(SLOW_LATENCY))
     }
 
     pub fn find_current_call(&mut self, call_id: CallId) -> Option<&mut Call> {
@@ -152,7 +161,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     fn switch_call(&mut self, call: Option<Call>, now: Timestamp) -> Option<Call> {
         let routing = &mut self.routing;
         // The next node may be faulty, and the debt would keep the writer from hedging there.
-        (routing.stall, routing.hedge_debt_bytes) = (None, 0);
+        (routing.stalled_at, routing.hedge_debt_bytes, routing.is_racing) = (None, 0, false);
+        (routing.retry_at, routing.last_latency) = (now, Duration::ZERO);
         routing.return_time =
             now + RETURN_BACKOFF.draw_delay(routing.return_count, &mut self.random);
         self.node_id = call.map_or(self.node_id, |call| call.node_id);
@@ -180,6 +190,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
 
     fn leave_slow_node(&mut self, now: Timestamp) {
         self.get_health().lock_nodes().record_fault(self.node_id, Fault::Unresponsive, now);
+        self.get_health().lock_nodes().latencies.set_beaten(self.node_id, true);
         self.actions.push_back(WriterAction::DropConnection { node_id: self.node_id });
         self.leave_node(now);
     }
@@ -204,51 +215,69 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         if self.is_waiting() && !self.routing.health_checked_at.is_some_and(is_recent) {
             self.check_health(now);
         }
+        let has_won = |it: &&Standby| it.win_time.is_some_and(|time| time <= now);
+        while let Some(standby) = self.routing.standbys.iter().find(has_won) {
+            self.record_hedge_result(standby.call.id, true, now);
+        }
         self.finish_planned_move(now);
         if self.needs_call() && now >= self.routing.reconnect_time {
             self.open_call(now);
         }
-        if self.is_waiting() && self.routing.call.is_some() {
+        if !self.is_waiting() || self.routing.call.is_none() {
+            self.routing.stalled_at = None;
+        } else if self.routing.stalled_at.is_none() {
+            self.routing.stalled_at = Some(now);
             // A handshake takes longer than a commit, most of all while every client makes one.
-            let is_open = self.routing.call.is_some_and(|call| call.is_open);
-            let retry_at = if is_open { now } else { now + MIN_PROBE_TIMEOUT };
-            let debt_bytes = self.routing.hedge_debt_bytes.saturating_sub(HEDGE_DEBT_BYTES.start);
-            let retry_at = retry_at.max(now + TIME_PER_DEBT_BYTE * debt_bytes as u32);
-            self.routing.stall.get_or_insert(Stall { started_at: now, overdue_at: None, retry_at });
-        } else {
-            self.routing.stall = None;
+            if self.routing.call.is_some_and(|call| !call.is_open) {
+                self.routing.retry_at = now + MIN_PROBE_TIMEOUT;
+            }
         }
-        let overdue_at = self.find_overdue_time().filter(|time| *time <= now);
-        self.routing.stall.iter_mut().for_each(|stall| stall.overdue_at = overdue_at);
-        let is_overdue = overdue_at.is_some();
         self.send_hedges(now);
-        if is_overdue && self.routing.stall.is_some_and(|stall| stall.retry_at <= now) {
+        if self.is_overdue(now) && self.routing.retry_at <= now {
             self.replace_standby(now);
         }
         // The entries of an outage stay in the client, and later share few signatures.
+        let pause_delay = self.machine.pacing.suggested_interval
+            + self.get_backlog_time()
+            + self.routing.hedge_delay;
+        let is_stalled = self.routing.stalled_at.is_some_and(|time| time + pause_delay <= now);
         self.machine.is_signing_paused = self.machine.has_submission_in_flight()
-            && (is_overdue || self.routing.standbys.iter().any(Standby::is_ready_for_move));
+            && (is_stalled || self.routing.standbys.iter().any(Standby::is_ready_for_move));
+        self.routing.advanced_at = now;
     }
 
     pub(super) fn get_routing_time(&self) -> Option<Timestamp> {
+        let win_times = self.routing.standbys.iter().filter_map(|it| it.win_time);
+        win_times.chain(self.get_attempt_time()).min()
+    }
+
+    fn get_attempt_time(&self) -> Option<Timestamp> {
         if self.needs_call() {
             return Some(self.routing.reconnect_time);
         }
-        let stall = self.routing.stall?;
         let check_time = self.routing.health_checked_at? + MAX_HEALTH_CHECK_INTERVAL;
-        Some(self.find_overdue_time()?.min(check_time).max(stall.retry_at))
+        // An open standby gets its hedge also before the next one may be tried.
+        let overdue_at = self.find_overdue_time()?;
+        Some(match overdue_at > self.routing.advanced_at {
+            true => overdue_at.min(check_time),
+            false => self.routing.retry_at,
+        })
     }
 
     fn find_overdue_time(&self) -> Option<Timestamp> {
-        let stall = self.routing.stall?;
-        let stalled_at = stall.started_at + self.machine.pacing.suggested_interval;
-        let backlog_time = TIME_PER_IN_FLIGHT_BYTE * self.machine.get_sent_bytes() as u32;
+        let stalled_at = self.routing.stalled_at? + self.machine.pacing.suggested_interval;
+        // A pinned writer has no node to compare with, and only replaces a connection that is silent.
+        let is_compared = !self.rotation.is_pinned() && !self.machine.has_backlog();
+        let sent_at = self.machine.find_oldest_send_time().filter(|_| is_compared);
+        let start =
+            sent_at.map_or(stalled_at, |time| time.max(self.routing.hedged_at).min(stalled_at));
         // In a backlog the delay is long, and must leave the oldest entry time for two standbys.
-        let max_delay = self.machine.get_deadline()?.saturating_sub(stalled_at) / 3;
-        stall
-            .overdue_at
-            .filter(|_| !self.routing.may_be_congested())
-            .or(Some(stalled_at + backlog_time + self.routing.hedge_delay.min(max_delay)))
+        let max_delay = self.machine.get_deadline()?.saturating_sub(start) / 3;
+        Some(start + self.get_backlog_time() + self.routing.get_overdue_delay().min(max_delay))
+    }
+
+    fn get_backlog_time(&self) -> Duration {
+        TIME_PER_IN_FLIGHT_BYTE * self.machine.get_sent_bytes() as u32
     }
 
     fn is_overdue(&self, now: Timestamp) -> bool {
@@ -260,23 +289,27 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         let sequence = Some(self.machine.get_next_sequence());
         for index in 0..self.routing.standbys.len() {
             let standby = self.routing.standbys[index];
-            let is_unused = !standby.is_undecided && standby.hedged_sequence != sequence;
+            let is_unused = !standby.is_undecided && standby.hedged_sequence < sequence;
             if !(standby.call.is_open && is_unused && self.is_overdue(now)) {
                 continue;
             }
             let call_id = standby.call.id;
-            match self.machine.get_oldest_transmission(now) {
-                Some(transmission) => {
-                    let bytes =
-                        self.routing.hedge_debt_bytes + transmission.submission.encoded().len();
-                    self.routing.hedge_debt_bytes = bytes.min(HEDGE_DEBT_BYTES.end);
-                    self.actions.push_back(WriterAction::Send { call_id, transmission })
+            let sent_by = now.saturating_sub(self.routing.get_head_start());
+            let copies = self.machine.copy_transmissions(sent_by, now);
+            let last_sequence = copies.last().map(|it| it.submission.first_sequence());
+            if copies.is_empty() {
+                if !self.machine.has_lookup() {
+                    return;
                 }
-                None if self.machine.has_lookup() => self.send_standby_query(call_id),
-                None => return,
+                self.send_standby_query(call_id);
+            }
+            for transmission in copies {
+                self.routing.hedge_debt_bytes += transmission.submission.encoded().len();
+                self.actions.push_back(WriterAction::Send { call_id, transmission });
             }
             let hedged = &mut self.routing.standbys[index];
-            (hedged.hedged_sequence, hedged.is_undecided) = (sequence, true);
+            (hedged.hedged_sequence, hedged.is_undecided) = (last_sequence.or(sequence), true);
+            self.routing.hedged_at = now;
             // One that keeps losing must not postpone the next standby.
             if !standby.has_lost {
                 self.restart_standby_timeout(now);
@@ -288,11 +321,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         // Two levels per standby, because each costs a handshake, and in an outage none answers.
         let level = 2 * self.routing.standby_count.saturating_sub(1);
         let timeout = draw_probe_timeout(self.node_count, level, &mut self.random);
-        self.set_retry_time(now + timeout.max(self.routing.hedge_delay));
-    }
-
-    fn set_retry_time(&mut self, time: Timestamp) {
-        self.routing.stall.as_mut().expect("a submission is overdue").retry_at = time;
+        self.routing.retry_at = now + timeout.max(self.routing.hedge_delay);
     }
 
     /// Tries the next node, within the retry budget.
@@ -300,7 +329,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.rotation.record_attempt(self.node_id);
         let node_id = self.rotation.choose_node(now);
         if !self.get_health().try_take_retry(node_id, now) {
-            return self.set_retry_time(now + self.routing.hedge_delay);
+            self.routing.retry_at = now + self.routing.hedge_delay;
+            return;
         }
         self.rotation.record_attempt(node_id);
         self.routing.standby_count += 1;
@@ -318,7 +348,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         if self.routing.call.is_none_or(|call| !call.is_open) {
             self.leave_slow_node(now);
         } else if self.routing.find_current_call(call_id).is_some() {
-            self.routing.stall = None;
+            (self.routing.stalled_at, self.routing.retry_at) = (None, now);
         }
     }
 
@@ -326,7 +356,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     /// of that call's query may be arriving.
     pub fn handle_transfer(&mut self, call_id: CallId) {
         if self.routing.find_current_call(call_id).is_some() {
-            self.routing.stall = None;
+            self.routing.stalled_at = None;
         }
     }
 
@@ -339,76 +369,114 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         }
     }
 
-    /// The standby of `call_id` has answered its hedge.
+    /// The hedge of the standby of `call_id` is decided.
     pub(super) fn record_hedge_result(&mut self, call_id: CallId, has_won: bool, now: Timestamp) {
-        let is_overdue = self.is_overdue(now);
         let standby = self.routing.find_standby(call_id).expect("the call is a standby");
-        standby.is_undecided = false;
-        standby.win_count += u32::from(has_won);
-        standby.has_lost = !has_won;
-        if standby.win_count >= WINS_PER_MOVE {
+        standby.win_count = if has_won { standby.win_count + 1 } else { 0 };
+        (standby.is_undecided, standby.win_time, standby.has_lost) = (false, None, !has_won);
+        let Standby { call, win_count, is_planned_move, .. } = *standby;
+        if win_count >= WINS_PER_MOVE {
             self.close_standbys(|other| other.call.id != call_id);
             self.leave_slow_node(now);
         } else if has_won {
             // The budget and the debt limit the hedges that are in vain.
-            self.rotation.router.health.lock_nodes().refund_retry(standby.call.node_id);
-            if std::mem::take(&mut self.routing.hedge_debt_bytes) > HEDGE_DEBT_BYTES.start {
-                self.routing.stall.iter_mut().for_each(|stall| stall.retry_at = now);
+            self.get_health().lock_nodes().refund_retry(call.node_id);
+            (self.routing.hedge_debt_bytes, self.routing.hedged_at) = (0, Timestamp::ZERO);
+            self.routing.is_racing = !self.rotation.is_pinned();
+        } else {
+            self.routing.is_racing &= self.routing.standby_count < STANDBYS_PER_RACE;
+            // Otherwise the moves after a stall of the cluster would keep all writers off the ingress nodes.
+            let mut health = self.get_health().lock_nodes();
+            health.record_response(self.node_id, now);
+            health.latencies.set_beaten(self.node_id, false);
+            drop(health);
+            if self.routing.is_racing {
+                self.routing.retry_at = now;
             }
-        } else if !is_overdue && !standby.is_planned_move {
-            self.close_standbys(|other| other.call.id == call_id);
+            if (self.routing.is_racing || !self.is_overdue(now)) && !is_planned_move {
+                self.close_standbys(|other| other.call.id == call_id);
+            }
         }
     }
 
-    /// The standby of `call_id` has proved `transmission` after another node. A hedge's commit answers all
-    /// calls, so a node that withholds its batches can still answer first.
+    /// The standby of `call_id` has proved `transmission`. A hedge's commit answers all calls, so a node that
+    /// withholds its batches can still answer first.
     pub(super) fn record_standby_receipt(
         &mut self,
         call_id: CallId,
         transmission: &Transmission,
+        has_progress: bool,
         is_origin: bool,
         now: Timestamp,
     ) {
         let sequence = Some(transmission.submission.first_sequence());
-        let standby = self.routing.find_standby(call_id);
-        if standby.is_some_and(|it| it.is_undecided && it.hedged_sequence == sequence) {
+        let standby = self.routing.find_standby(call_id).expect("the call is a standby");
+        let is_last_copy = standby.is_undecided && standby.hedged_sequence == sequence;
+        if is_last_copy && (is_origin || !has_progress && standby.win_time.is_none()) {
             self.record_hedge_result(call_id, is_origin, now);
+        } else if has_progress {
+            self.record_standby_progress(call_id, now);
         }
     }
 
-    /// Whether the receipt of `transmission` leaves an overdue writer overdue. Its remaining submissions are then
-    /// hedged one after another, while its debt allows that.
-    pub(super) fn is_receipt_late(&self, transmission: &Transmission, now: Timestamp) -> bool {
-        let delay = self.routing.stall.and_then(|it| Some(it.overdue_at? - it.started_at));
-        delay.is_some_and(|delay| now > transmission.sent_at + delay)
-            && self.machine.has_submission_in_flight()
-            && self.routing.hedge_debt_bytes <= HEDGE_DEBT_BYTES.start
-            && !self.routing.may_be_congested()
-            && !self.rotation.is_pinned()
+    /// The standby of `call_id` has proved entries before the current node.
+    pub(super) fn record_standby_progress(&mut self, call_id: CallId, now: Timestamp) {
+        let next_sequence = Some(self.machine.get_next_sequence());
+        // Between equal nodes, the first answer is a matter of chance.
+        let margin = self.routing.get_head_start() / 2;
+        let standby = self.routing.find_standby(call_id).expect("the call is a standby");
+        if standby.is_undecided && standby.hedged_sequence < next_sequence {
+            standby.win_time.get_or_insert(now + margin);
+        }
     }
 
-    /// The current node has proved that entries are committed.
+    /// The current node has proved `transmission`, so the standbys that answered just before it have lost.
+    pub(super) fn revoke_narrow_wins(&mut self, transmission: &Transmission, now: Timestamp) {
+        let sequence = Some(transmission.submission.first_sequence());
+        let is_narrow = |it: &&Standby| it.win_time.is_some() && it.hedged_sequence <= sequence;
+        while let Some(standby) = self.routing.standbys.iter().find(is_narrow) {
+            self.record_hedge_result(standby.call.id, false, now);
+        }
+    }
+
+    pub(super) fn repay_hedge_debt(&mut self, committed_bytes: usize) {
+        let debt_bytes = &mut self.routing.hedge_debt_bytes;
+        *debt_bytes = debt_bytes.saturating_sub(committed_bytes / BYTES_PER_HEDGED_BYTE);
+    }
+
+    /// A node could otherwise delay its writers by `suggested_interval`, and lose no hedge.
+    pub(super) fn limit_group_interval(&self, suggested_interval: Duration) -> Duration {
+        suggested_interval.min(MAX_SUGGESTED_INTERVAL).min(self.routing.hedge_delay)
+    }
+
+    /// The current node has proved in time that entries are committed.
     pub(super) fn end_stall(&mut self) {
         let routing = &mut self.routing;
-        (routing.stall, routing.standby_count, routing.has_reconnected) = (None, 0, false);
+        (routing.stalled_at, routing.standby_count, routing.has_reconnected) = (None, 0, false);
+        (routing.retry_at, routing.is_racing) = (Timestamp::ZERO, false);
         self.rotation.record_success();
     }
 
     /// The current node has proved that `transmission` is committed.
     pub(super) fn record_receipt(&mut self, transmission: &Transmission, now: Timestamp) {
-        let repaid_bytes = transmission.submission.encoded().len() / BYTES_PER_HEDGED_BYTE;
-        self.routing.hedge_debt_bytes = self.routing.hedge_debt_bytes.saturating_sub(repaid_bytes);
         let backlog_time = TIME_PER_IN_FLIGHT_BYTE * transmission.in_flight_bytes as u32;
         let latency = now.saturating_sub(transmission.sent_at + backlog_time);
-        let (sequence, group_interval) =
-            (transmission.submission.first_sequence(), self.machine.pacing.suggested_interval);
-        let is_move_cheap = self.machine.get_sent_bytes() <= MAX_CHEAP_MOVE_BYTES;
-        let receipt =
-            ReceiptTiming { node_id: self.node_id, latency, group_interval, is_move_cheap };
-        if !self.rotation.is_pinned() && self.get_health().record_receipt(receipt, now) {
-            self.leave_slow_node(now);
-        } else if self.routing.stall.is_none() {
-            self.close_standbys(|it| !it.is_planned_move && it.hedged_sequence != Some(sequence));
+        (self.routing.stalled_at, self.routing.last_latency) = (None, latency);
+        let next_sequence = Some(self.machine.get_next_sequence());
+        let is_passed = |it: &Standby| it.is_undecided && it.hedged_sequence < next_sequence;
+        self.routing.is_racing &= self.routing.standby_count < STANDBYS_PER_RACE
+            || !self.routing.standbys.last().is_some_and(is_passed);
+        if self.rotation.is_pinned() || latency <= self.routing.get_overdue_delay() {
+            self.end_stall();
+            let sequence = Some(transmission.submission.first_sequence());
+            self.close_standbys(|it| !it.is_planned_move && it.hedged_sequence < sequence);
+        }
+        let (node_id, has_backlog) = (self.node_id, self.machine.has_backlog());
+        if !self.rotation.is_pinned()
+            && self.get_health().record_receipt(node_id, latency, has_backlog, now)
+        {
+            self.routing.is_racing = true;
+            self.rotation.race_count += 1;
         }
     }
 
@@ -424,8 +492,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             node_id
         } else if let Some(&mut Call { node_id, .. }) = self.routing.find_standby_call(call_id) {
             self.close_standbys(|standby| standby.call.id == call_id);
-            let retry_at = now + self.routing.hedge_delay;
-            self.routing.stall.iter_mut().for_each(|it| it.retry_at = it.retry_at.min(retry_at));
+            self.routing.retry_at = self.routing.retry_at.min(now + self.routing.hedge_delay);
             node_id
         } else {
             return;
@@ -450,7 +517,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.routing.health_checked_at = Some(now);
         self.routing.hedge_delay = match self.rotation.is_pinned() {
             true => draw_probe_timeout(self.node_count, 0, &mut self.random),
-            false => self.get_health().get_hedge_delay(now),
+            false => self.get_health().lock_nodes().latencies.get_hedge_delay(),
         };
         if self.routing.call.is_none() || self.rotation.is_pinned() {
             return;
@@ -466,12 +533,12 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     /// A node that loses power closes no connection, and a stalled writer sends nothing that a reset
     /// would answer. So it presumes its connection lost once another one to that node has broken.
     fn is_connection_lost(&self, now: Timestamp) -> bool {
-        let has_disconnected = |stall: Stall| {
-            self.get_health().lock_nodes().has_disconnected_after(self.node_id, stall.started_at)
+        let has_disconnected = |stalled_at| {
+            self.get_health().lock_nodes().has_disconnected_after(self.node_id, stalled_at)
         };
         !self.routing.has_reconnected
             && self.is_overdue(now)
-            && self.routing.stall.is_some_and(has_disconnected)
+            && self.routing.stalled_at.is_some_and(has_disconnected)
     }
 
     fn reconnect_call(&mut self, now: Timestamp) {
@@ -524,6 +591,7 @@ impl Standby {
             hedged_sequence: None,
             is_undecided: false,
             win_count: 0,
+            win_time: None,
             has_lost: false,
         }
     }

@@ -297,20 +297,61 @@ fn return_resends_nothing() {
 }
 
 #[test]
-fn writer_follows_a_suggested_interval_within_the_limit() {
-    let mut world = World::new(7);
-    world.behaviors = [Behavior::Grouping; 7];
-    world.run_load(100, 1, 1);
-    world.send_count = 0;
-    world.run_load(750, 1, 1);
-    assert_eq!((world.send_count, world.open_count), (7 * 3, 0));
+fn writer_follows_a_suggested_interval_up_to_its_hedge_delay() {
+    for writer_count in [1, 7] {
+        let mut world = World::new(writer_count);
+        world.behaviors = [Behavior::Grouping; 7];
+        world.run_load(100, 1, 1);
+        world.send_count = 0;
+        world.run_load(750, 1, 1);
+        assert_eq!((world.send_count, world.open_count), (writer_count as usize * 750 / 25, 0));
+    }
 }
 
 #[test]
-fn writer_leaves_the_only_node_that_suggests_a_long_interval() {
-    let mut world = World::new(7);
-    world.behaviors[0] = Behavior::Grouping;
-    world.run_load(1500, 1, 1);
+fn writer_of_a_slow_cluster_keeps_its_node_and_rarely_races() {
+    for latency_ms in [26, 40, 70, 300] {
+        let mut world = World::new(1);
+        world.behaviors = [Behavior::Delayed(latency_ms * STEP); 7];
+        for _ in 0..6000 {
+            world.run_load(10, 10, 1);
+            assert_eq!(world.count_writers_on(0), 1, "latency {latency_ms} ms");
+        }
+        // The first submission's hedges, and two standbys per 20 s.
+        assert!(world.open_count <= 8, "{} calls at {latency_ms} ms", world.open_count);
+    }
+}
+
+#[test]
+fn busy_writer_of_a_slow_cluster_moves_to_no_node_that_withholds_batches() {
+    let mut world = World::new(1);
+    world.behaviors = [Behavior::Censoring; 7];
+    world.behaviors[0] = Behavior::Delayed(40 * STEP);
+    for _ in 0..3000 {
+        world.run_load(10, 2, 1);
+        assert_eq!(world.count_writers_on(0), 1);
+    }
+    assert!(world.wait_for_receipts() <= 50 * STEP);
+}
+
+#[test]
+fn lone_writer_leaves_a_slow_node_whichever_other_node_is_as_slow() {
+    for faulty_index in 1..7 {
+        let mut world = World::new(1);
+        let behavior = Behavior::Delayed(100 * STEP);
+        (world.behaviors[0], world.behaviors[faulty_index]) = (behavior, behavior);
+        world.run_load(700, 10, 1);
+        assert!(world.wait_for_receipts() <= STEP, "node {faulty_index} is faulty");
+    }
+}
+
+#[test]
+fn lone_writer_leaves_a_node_whose_latency_rises_gradually() {
+    let mut world = World::new(1);
+    for latency_ms in 1..100 {
+        world.behaviors[0] = Behavior::Delayed(latency_ms * STEP);
+        world.run_load(10, 10, 1);
+    }
     assert_eq!(world.count_writers_on(0), 0);
 }
 
@@ -476,7 +517,8 @@ fn a_stalled_writer_wakes_before_the_long_hedge_delay_of_an_earlier_stall_ends()
     world.behaviors = [Behavior::Paused; 7];
     world.run_load(1000, 1000, 1);
     world.behaviors = [Behavior::Honest; 7];
-    world.run_steps(30);
+    // The second receipt ends the race that the first one starts.
+    world.run_load(30, 20, 1);
     world.behaviors = [Behavior::Censoring; 7];
     world.run_load(2, 2, 1);
     let wake_time = world.clients[0].writer.get_wake_time().unwrap();
@@ -559,7 +601,7 @@ fn backlog_commits_in_submissions_of_half_a_second_each() {
     }
     assert_eq!(world.send_count - world.resend_count, 1, "the rest waits for the receipt");
     world.wait_for_receipts();
-    assert_eq!((world.send_count, world.resend_count), (10, 1), "one hedge follows a late receipt");
+    assert_eq!((world.send_count, world.resend_count), (9, 0));
 }
 
 #[test]
@@ -626,7 +668,9 @@ fn writers_stay_spread_while_the_backlog_of_an_outage_drains() {
         world.run_load(4000, 50, 1);
         let resend_count = world.resend_count;
         world.run_load(6000, 50, 1);
-        assert_eq!((world.resend_count, world.failed_count), (resend_count, 0));
+        // A node whose latency has doubled gets a race.
+        assert!(world.resend_count <= resend_count + 2 * 7, "{} resends", world.resend_count);
+        assert_eq!(world.failed_count, 0);
         assert!((0..7).all(|node_id| world.count_writers_on(node_id) >= 5));
     }
 }

@@ -75,3 +75,18 @@ fn no_append_times_out_after_all_nodes_are_down_for_five_seconds() {
     let failed_counts: Vec<_> = (1..=6).into_par_iter().map(count_failed_appends).collect();
     assert_eq!(failed_counts, [0; 6]);
 }
+
+/// At the peak with Zipf rates. In equal shares, the busiest member waits for 9.8 s or times out.
+#[test]
+fn no_append_waits_long_after_three_nodes_are_down_for_five_seconds() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let profile = Profile::load(&directory.join("profiles/measured.toml")).unwrap();
+    let mut workload = Workload::load(&directory.join("peak.toml"), 1.0).unwrap();
+    workload.phases[1].duration_s = 14.0;
+    let step = r#"at_s = 4, action = "kill", nodes = [0, 1, 2], duration_s = 5"#;
+    let faults = FaultSchedule::parse(&format!("steps = [{{ {step} }}]")).unwrap();
+    let simulation = Simulation { faults, seed: 2, ..Simulation::new(profile, workload, 7) };
+    let report = simulation.run().unwrap();
+    assert_eq!(report.clients.total.failed_count, 0, "{report}");
+    assert!(report.clients.busiest_member.latency.max_ms < 9500.0, "{report}");
+}

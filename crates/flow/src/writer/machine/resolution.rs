@@ -95,9 +95,10 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             self.lookup = Some(Lookup::NewestHead);
             return;
         }
-        let QueuedEntry { payload, recipient, .. } = self.pop_entry();
+        let QueuedEntry { payload, recipient, chain_id, .. } = self.pop_entry();
         if payload == conflicting.payload && !self.is_conditional {
             self.commit_entry(recipient, conflicting);
+            self.repeated_count += u64::from(chain_id.is_some());
             self.lookup = Some(Lookup::EntriesFromHead);
         } else {
             let conflict = EntryError::SequenceConflict {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::Timestamp;
 
-const MIN_SPAN: Duration = Duration::from_millis(500);
+pub(super) const MIN_SPAN: Duration = Duration::from_millis(500);
 /// A backlog commits this many times as fast as it arrived, if only the latency limits it. A multiple of
 /// the last round would instead grow without bound on a saturated cluster, where longer spans take longer.
 const SPAN_PER_SHORTEST_ROUND: f64 = 1.5;

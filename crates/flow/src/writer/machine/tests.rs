@@ -349,7 +349,7 @@ fn a_submission_that_a_page_proves_in_part_is_not_resent() {
     machine.handle_refusal(&transmission, RefusalReason::SequenceUsed, Duration::ZERO, now);
     for entry in &world.ledger[..2] {
         machine.handle_page(machine.get_query(now).unwrap(), vec![entry.clone()]);
-        assert!(machine.get_oldest_transmission(now).is_none());
+        assert!(machine.copy_transmissions(now, now).is_empty());
     }
     assert!(world.poll_transmissions(0).is_empty());
 }
