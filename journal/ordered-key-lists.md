@@ -21,8 +21,11 @@ Call a list *current* up to index `i` if each of its first `i` keys is committed
 
 By induction, whenever key `i + 1` commits, its list is current up to `i`. The committed entries are thus a prefix of one list, also with several commands at once, and no entry of it is there twice.
 
-Keys that 0.8.0 or format version 2 has left after a gap are still compared first. Callers that choose their own keys keep independent entries.
+The writer of format version 2 does the same with its rounds, where the stream's head takes the role of I3. If a repeat is still being compared at the activation, the list ends, and can be repeated.
+
+Keys that 0.8.0 has left after a gap are still compared first. Callers that choose their own keys keep independent entries.
 
 ## Cost
 
-A list waits for each group of at most 4 MiB to commit. Its entries are not shuffled after a conflict, so of two commands with one list, the loser follows with repeats.
+A list waits for each group to commit. With writes that were delayed by up to 170 ms, groups of 4 MiB took 9.3 to 11.1 s for 40 MB, instead of 5.5 to 7.5 s (four runs each, on a busy machine).
+A group is now as long as the queue allows, and the lookups of the next one overlap it. Its entries are not shuffled after a conflict, so of two commands with one list, the loser follows with repeats.

@@ -9,6 +9,6 @@
 
 **Cause:** The entries of a list were independent, and one lookup at the start had to notice every change. It could see neither a pending submission, nor a committed key after 1,024 unused ones.
 
-**Fix:** A list's writer [keeps its order](../ordered-key-lists.md). In format version 2, a pipe has at most 1,024 entries pending and stops at the first failure. The first case remains there.
+**Fix:** A list's writer [keeps its order](../ordered-key-lists.md). My first fix covered only format version 3. A second independent test then paid twice in 55 of 319 lists in version 2, and in none of 584 in version 3, so both writers now keep it.
 
-**Tests:** `an_ordered_list_sends_nothing_after_an_entry_with_a_conflict`, `an_ordered_list_sends_nothing_after_an_entry_that_has_timed_out` and `an_ordered_list_continues_in_order_after_an_equal_original`.
+**Tests:** `a_list_continues_after_an_equal_original_and_ends_at_a_conflict`, `an_ordered_list_sends_nothing_after_an_entry_with_a_conflict`, `an_ordered_list_sends_nothing_after_an_entry_that_has_timed_out` and `an_ordered_list_continues_in_order_after_an_equal_original`.

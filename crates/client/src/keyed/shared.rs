@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
 
 use super::outcome::{Outcome, Reply, convert_outcome};
-use super::single_stream::{KeyedRequest, RoundFailure};
+use super::single_stream::{KeyedRequest, ListOrder, RoundFailure};
 use crate::clock::read_time;
 use crate::committed::StreamProof;
 use crate::{AppendError, Client, Error};
@@ -24,6 +24,8 @@ struct State {
     queue: Option<Queue>,
     /// Replaces `queue` for new requests until the activation of format version 3.
     single_stream_requests: Option<mpsc::UnboundedSender<KeyedRequest>>,
+    /// For those requests, if `queue` keeps an order.
+    list_order: ListOrder,
     /// Until when the task sleeps.
     wake_time: Timestamp,
     is_closed: bool,
@@ -45,8 +47,13 @@ impl SharedQueue {
         single_stream_requests: Option<mpsc::UnboundedSender<KeyedRequest>>,
     ) -> Self {
         let queue = Some(Queue::new(rand::random(), read_time()));
-        let state =
-            State { queue, single_stream_requests, wake_time: Timestamp::ZERO, is_closed: false };
+        let state = State {
+            queue,
+            single_stream_requests,
+            list_order: ListOrder::default(),
+            wake_time: Timestamp::ZERO,
+            is_closed: false,
+        };
         let (wake_signal, failure) = Default::default();
         Self { client, member_id, state: Mutex::new(state), wake_signal, failure }
     }
@@ -60,7 +67,9 @@ impl SharedQueue {
         let (sender, receiver) = oneshot::channel();
         let (reply, mut state) = (Reply { sender, _permit }, self.state.lock());
         if let Some(requests) = &state.single_stream_requests {
-            let request = KeyedRequest::new((digest, stored), deadline, reply);
+            let list =
+                state.queue.as_ref().is_some_and(Queue::keeps_order).then_some(&state.list_order);
+            let request = KeyedRequest::new((digest, stored), deadline, reply, list);
             let outcome =
                 request.wait_for_outcome(self.client.clone(), self.failure.clone(), receiver);
             requests.send(request).ok();
@@ -85,9 +94,16 @@ impl SharedQueue {
         let (mut state, now) = (self.state.lock(), read_time());
         state.single_stream_requests = None;
         requests.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
-        requests.sort_by_key(|request| request.deadline);
-        let queue = state.queue.as_mut().expect("the task is running");
+        requests.sort_by_key(|request| (request.find_list_index(), request.deadline));
+        let State { queue, list_order, .. } = &mut *state;
+        let queue = queue.as_mut().expect("the task is running");
+        // An earlier entry of a list may still be compared with its original, which the queue would not wait for.
+        let may_continue =
+            list_order.is_continued_by(requests.iter().filter_map(KeyedRequest::find_list_index));
         requests.into_iter().for_each(|request| request.move_to_queue(queue, now));
+        if !may_continue || list_order.has_failed() {
+            queue.end_list();
+        }
     }
 
     /// Returns `None` once the task has ended. `get_cause` explains the failures that `update` causes.

@@ -7,7 +7,8 @@ use futures::future::join_all;
 use futures::poll;
 use nuvale_api::proto::RefusalReason;
 use nuvale_client::{
-    Client, ClientOptions, EntryIdentity, Envelope, InputCheck, KeyedWriter, MemberId, NodeId,
+    AppendError, Client, ClientOptions, EntryIdentity, Envelope, InputCheck, KeyedWriter, MemberId,
+    NodeId, Rejection,
 };
 use nuvale_types::{FormatVersion, Position};
 use tokio::task::unconstrained;
@@ -153,5 +154,35 @@ async fn a_node_that_keeps_sending_bytes_does_not_stall_the_search_for_a_keyed_h
     tokio::select! {
         result = append => assert!(!result.expect("the search has stalled").unwrap().is_repeat),
         never = read_continuously => never,
+    }
+}
+
+#[tokio::test]
+async fn a_list_continues_after_an_equal_original_and_ends_at_a_conflict() {
+    for version in KEYED_VERSIONS {
+        let mock = MockCluster::start_with_version(version, 4).await;
+        let originals = [encode_entry(&mock, 1, PAYLOAD), encode_entry(&mock, 3, b"other")];
+        mock.lock_ledger().commit_keyed_entries(&originals);
+        let writer = build_client(&mock, LONG_TIMEOUT).open_key_list_writer().await.unwrap();
+        let mut pending = Vec::new();
+        for key in 0..6 {
+            pending.push(writer.append_when_ready(&build_envelope(key), PAYLOAD).await);
+        }
+        let mut outcomes = join_all(pending).await.into_iter();
+        let positions = outcomes.by_ref().take(3).map(|it| it.unwrap().entry.position.0);
+        assert_eq!(Vec::from_iter(positions), [2, 0, 3]);
+        let rejections = Vec::from_iter(outcomes.map(|outcome| match outcome {
+            Err(AppendError::Rejected(rejection)) => rejection,
+            outcome => panic!("expected a rejection, got {outcome:?}"),
+        }));
+        assert!(matches!(
+            rejections[..],
+            [
+                Rejection::KeyConflict { .. },
+                Rejection::EarlierEntryRejected,
+                Rejection::EarlierEntryRejected
+            ]
+        ));
+        assert_eq!(mock.lock_ledger().get_size(), 4);
     }
 }

@@ -1,8 +1,8 @@
 //! The keys `K`, `K/2`, `K/3` and so on of one `--idempotency-key`.
 //!
 //! They follow the order of the input. If a retry's list has changed, a committed payment can get an unused key.
-//! So no unused key is appended until the committed ones are known to have the same entries. From format version 3 on,
-//! the list's writer also keeps its order, so that it leaves no unused key before a committed one.
+//! So no unused key is appended until the committed ones are known to have the same entries. The list's writer
+//! ensures that for the keys before an unused one. This module checks the later keys, which release 0.8.0 may have left.
 
 use std::ops::Range;
 
@@ -42,17 +42,6 @@ impl KeyList {
         Self { client: client.clone(), envelope: envelope.clone(), committed: None, entry_count }
     }
 
-    pub fn has_one_entry(&self) -> bool {
-        self.entry_count == Some(1)
-    }
-
-    /// How many entries may lack an outcome. The writer of format version 2 keeps no order, and the retry of a pipe
-    /// finds a committed key only among the [`PROBE_LENGTH`] after the previous one.
-    pub fn get_max_pending_count(&self) -> usize {
-        let has_order = self.client.cluster().get_committee().find_keyed_streams().is_some();
-        if has_order || self.entry_count.is_some() { usize::MAX } else { PROBE_LENGTH as usize }
-    }
-
     /// Looks up at least `min_count` keys, and continues while the last ones have a committed one.
     async fn fetch_committed_keys(&mut self, min_count: u64) -> anyhow::Result<&[bool]> {
         if self.committed.is_none() {
@@ -78,13 +67,6 @@ impl KeyList {
         let list_keys = || iter_keys(&self.envelope, 0..count);
         let result = self.client.check_unless_repeated(list_keys, search).await;
         result.unwrap_or_else(|| Ok(vec![true; count as usize]))
-    }
-
-    /// Whether the entry at `index` is new and follows a repeat, whose outcome it must await.
-    pub async fn follows_repeat(&mut self, index: u64) -> anyhow::Result<bool> {
-        let Some(previous_index) = (index as usize).checked_sub(1) else { return Ok(false) };
-        let committed = self.fetch_committed_keys(0).await?;
-        Ok(committed.get(previous_index..=index as usize) == Some(&[true, false]))
     }
 
     /// Fails if the first key is unused and a later key has the only entry of `payloads`, which it returns. Other

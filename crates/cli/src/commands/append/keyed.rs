@@ -28,12 +28,13 @@ use crate::output::print_progress;
 type KeyedEntries = Box<dyn Iterator<Item = anyhow::Result<(Envelope, Payload)>> + Send>;
 
 /// The first entry gets the key of `envelope`, and the one with number `n` that key with the suffix `/n`.
+/// Also returns whether the input is a list.
 pub async fn number_entries(
     client: &Client,
     writer: &KeyedWriter,
     input: Input,
     envelope: Envelope,
-) -> anyhow::Result<(KeyedEntries, KeyList)> {
+) -> anyhow::Result<(KeyedEntries, bool)> {
     let max_key_bytes = MAX_LABEL_BYTES - format!("/{}", u64::MAX).len();
     if matches!(&input, Input::Lines(path) if !is_regular_file(path))
         && let Some(key) = envelope.idempotency_key.as_ref().filter(|it| it.len() > max_key_bytes)
@@ -72,7 +73,7 @@ pub async fn number_entries(
     let entries = (0..).zip(payloads);
     let entries =
         entries.map(move |(index, payload)| Ok((build_envelope(&envelope, index), payload?)));
-    Ok((Box::new(entries), list))
+    Ok((Box::new(entries), is_list))
 }
 
 /// `check_input` returns the number of entries, as does `count_entries`, which sends no request. Several must not
@@ -168,7 +169,7 @@ impl Repeats {
 /// Blocks its thread on the input. Stops when `queue` is closed.
 pub async fn queue_keyed_entries(
     entries: KeyedEntries,
-    mut list: Option<KeyList>,
+    is_list: bool,
     writer: KeyedWriter,
     repeats: Arc<Repeats>,
     queue: mpsc::Sender<QueueItem>,
@@ -181,19 +182,10 @@ pub async fn queue_keyed_entries(
             Ok(entry) => entry,
             Err(error) => return slot.send(Err(error)),
         };
-        if let Some(list) = &mut list {
-            match list.follows_repeat(number - 1).await {
-                Ok(false) => {}
-                // The whole budget is free once every earlier entry has its outcome.
-                Ok(true) => drop(budget.acquire_many(MAX_PENDING_BYTES as u32).await),
-                Err(error) => return slot.send(Err(error)),
-            }
-        }
-        let min_cost = list.as_ref().map_or(0, |it| MAX_PENDING_BYTES / it.get_max_pending_count());
-        let cost = (payload.len() + ENTRY_OVERHEAD_BYTES).max(min_cost) as u32;
+        let cost = (payload.len() + ENTRY_OVERHEAD_BYTES) as u32;
         let permit =
             budget.clone().acquire_many_owned(cost).await.expect("the budget is never closed");
-        if list.is_some() && has_failed.load(Ordering::Relaxed) {
+        if is_list && has_failed.load(Ordering::Relaxed) {
             return;
         }
         let repeats = repeats.clone();

@@ -102,21 +102,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     result.map_err(convert_append_error).context("nothing was appended")?;
     if records.is_some() || envelope.idempotency_key.is_some() {
         let mut writer = session.client.open_keyed_writer().await?;
-        let (entries, list) = match records {
-            Some(path) => (read_records(&session.client, path).await?, None),
-            None => {
-                let (entries, list) =
-                    number_entries(&session.client, &writer, input, envelope).await?;
-                if !list.has_one_entry() {
-                    writer = session.client.open_key_list_writer().await?;
-                }
-                (entries, Some(list))
-            }
+        let (entries, is_list) = match records {
+            Some(path) => (read_records(&session.client, path).await?, false),
+            None => number_entries(&session.client, &writer, input, envelope).await?,
         };
+        if is_list {
+            writer = session.client.open_key_list_writer().await?;
+        }
         let repeats = Arc::<Repeats>::default();
         let queue = start_input_thread({
             let repeats = repeats.clone();
-            move |sender| queue_keyed_entries(entries, list, writer, repeats, sender)
+            move |sender| queue_keyed_entries(entries, is_list, writer, repeats, sender)
         })?;
         let result = print_outcomes(&mut session, queue, Tally::for_keyed_entries()).await;
         repeats.print_summary();

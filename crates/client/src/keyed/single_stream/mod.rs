@@ -9,6 +9,7 @@
 //! after them, with no other entry in between. The nodes answer for the stream up to the writer's [`recent_keys`],
 //! and those and the [`pipeline`] are all keys from there on. Several writers of one member take [`turns`].
 
+mod list_order;
 mod lookup;
 mod pipeline;
 mod recent_keys;
@@ -17,5 +18,6 @@ mod request;
 mod rounds;
 mod turns;
 
+pub(super) use self::list_order::ListOrder;
 pub(super) use self::request::{KeyedRequest, RoundFailure};
 pub(super) use self::rounds::Rounds;

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
+use super::list_order::{ListEntry, ListOrder};
 use crate::clock::convert_to_instant;
 use crate::committed::StreamProof;
 use crate::keyed::outcome::{Outcome, Reply};
@@ -42,19 +43,37 @@ pub struct KeyedRequest {
     pub deadline: Timestamp,
     progress: Arc<Mutex<Progress>>,
     reply: Reply,
+    pub(super) list_entry: Option<ListEntry>,
 }
 
 impl KeyedRequest {
-    pub fn new((digest, stored): (KeyDigest, Bytes), deadline: Timestamp, reply: Reply) -> Self {
+    pub fn new(
+        (digest, stored): (KeyDigest, Bytes),
+        deadline: Timestamp,
+        reply: Reply,
+        list: Option<&ListOrder>,
+    ) -> Self {
         let progress = Progress { stage: Stage::Waiting, abandoned_leaf_hashes: Vec::new() };
-        Self { digest, stored, deadline, progress: Arc::new(Mutex::new(progress)), reply }
+        Self {
+            digest,
+            stored,
+            deadline,
+            progress: Arc::new(Mutex::new(progress)),
+            reply,
+            list_entry: list.map(ListOrder::push_entry),
+        }
+    }
+
+    pub fn find_list_index(&self) -> Option<u64> {
+        self.list_entry.as_ref().map(|entry| entry.index)
     }
 
     /// For a writer of format version 3, which sends an outcome by the deadline. Ends the request if that has passed.
     pub fn move_to_queue(self, queue: &mut KeyQueue<Reply, Arc<StreamProof>>, now: Timestamp) {
-        if let Some(Self { digest, stored, deadline, progress, reply }) =
+        if let Some(Self { digest, stored, deadline, progress, reply, list_entry }) =
             self.enter_stage(Stage::Appending, now)
         {
+            list_entry.into_iter().for_each(ListEntry::release_successors);
             let leaf_hashes = progress.lock().abandoned_leaf_hashes.clone();
             queue.adopt_request((digest, stored), leaf_hashes, deadline, reply, now);
         }
@@ -126,6 +145,10 @@ impl KeyedRequest {
     }
 
     pub fn send_outcome(self, outcome: Outcome) {
+        self.list_entry
+            .filter(|_| outcome.is_ok())
+            .into_iter()
+            .for_each(ListEntry::release_successors);
         self.reply.sender.send(Some(outcome)).ok();
     }
 }

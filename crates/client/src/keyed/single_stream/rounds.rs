@@ -8,7 +8,7 @@ use foldhash::HashSet;
 use nuvale_flow::Timestamp;
 use nuvale_types::{StreamHead, StreamKey};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::lookup::{Lookup, LookupLength};
 use super::pipeline::Pipeline;
@@ -28,6 +28,8 @@ use crate::{
 const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(24);
 /// It starts earlier once about this many entries have arrived.
 const FULL_ROUND_LENGTH: u32 = 64;
+/// Between the lookups of a list whose new entries wait for the outcome of a repeat.
+const LIST_RETRY_DELAY: Duration = Duration::from_millis(5);
 
 type Requests = mpsc::UnboundedReceiver<KeyedRequest>;
 
@@ -37,6 +39,8 @@ pub struct Rounds {
     waiting: VecDeque<KeyedRequest>,
     /// Whether the last round has reached a limit.
     has_backlog: bool,
+    /// Whether the requests are of a list, whose rounds do not overlap.
+    is_list: bool,
     /// They have failed because of another entry, and precede `waiting` once the pipeline is empty.
     retried: Vec<KeyedRequest>,
     pipeline: Pipeline,
@@ -61,6 +65,7 @@ impl Rounds {
             stream,
             waiting,
             has_backlog: false,
+            is_list: false,
             retried,
             pipeline,
             recent_keys: RecentKeys::default(),
@@ -128,8 +133,9 @@ impl Rounds {
     async fn wait_for_overlap_or_outcomes(&mut self, requests: &mut Requests) {
         let mut timer = pin!(sleep_until(self.next_round_time));
         while !self.pipeline.is_empty() {
-            let may_overlap =
-                self.pipeline.accepts_round() && self.turns.allows_overlap(self.has_backlog);
+            let may_overlap = !self.is_list
+                && self.pipeline.accepts_round()
+                && self.turns.allows_overlap(self.has_backlog);
             let has_waiting = !self.waiting.is_empty();
             tokio::select! {
                 biased;
@@ -160,6 +166,10 @@ impl Rounds {
         let (mut round, mut deferred) = (Vec::with_capacity(self.waiting.len()), Vec::new());
         let (mut round_bytes, mut repeats, now) = (0, Vec::new(), read_time());
         self.recent_keys.remove_old_keys(Instant::now());
+        self.is_list = self.waiting.front().is_some_and(|it| it.list_entry.is_some());
+        if self.is_list {
+            self.waiting.make_contiguous().sort_by_key(KeyedRequest::find_list_index);
+        }
         while round.len() < self.turns.get_max_round_length()
             && round_bytes < self.pipeline.get_free_bytes()
             && let Some(request) = self.waiting.pop_front()
@@ -360,14 +370,36 @@ impl Rounds {
             requests.into_iter().filter_map(|it| it.enter_stage(Stage::Appending, now)),
         );
         // Concurrent callers and requeued entries are slightly out of order.
-        requests.sort_by_key(|request| request.deadline);
+        requests.sort_by_key(|request| (request.find_list_index(), request.deadline));
+        let mut max_deadline = Timestamp::MAX;
+        if self.is_list {
+            self.retain_signable_requests(&mut requests);
+            // An entry that expired in the writer before its successors would leave a gap.
+            match requests.first() {
+                Some(first) => max_deadline = first.deadline,
+                None => return sleep(LIST_RETRY_DELAY).await,
+            }
+        }
         let min_deadline = if head.is_some() { Timestamp::ZERO } else { self.last_deadline };
-        self.last_deadline =
-            requests.last().map_or(min_deadline, |it| it.deadline.max(min_deadline));
-        let entries = requests.iter().map(|it| (it.stored.clone(), it.deadline.max(min_deadline)));
+        let get_deadline = |it: &KeyedRequest| it.deadline.min(max_deadline).max(min_deadline);
+        self.last_deadline = requests.last().map_or(min_deadline, get_deadline);
+        let entries = requests.iter().map(|it| (it.stored.clone(), get_deadline(it)));
         let writer = self.writer.as_ref().expect("the first round has a head");
         let outcomes = writer.append_after(head, entries);
         self.pipeline.push_round(requests, outcomes);
+    }
+
+    /// Requeues the entries of a list that follow an undecided one, and ends those that follow a failed one.
+    fn retain_signable_requests(&mut self, requests: &mut Vec<KeyedRequest>) {
+        let Some(first) = requests.first().and_then(|it| it.list_entry.as_ref()) else { return };
+        let indexes = requests.iter().filter_map(KeyedRequest::find_list_index);
+        let (signable_count, failed_index) = first.order.find_signable_prefix(indexes);
+        for request in requests.split_off(signable_count) {
+            match request.find_list_index() > Some(failed_index) {
+                true => request.send_outcome(Err(Rejection::EarlierEntryRejected.into())),
+                false => self.waiting.extend(request.enter_stage(Stage::Waiting, read_time())),
+            }
+        }
     }
 
     fn handle_outcome(

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use nuvale_types::ReadVersion;
 
-use super::rounds::{AbsentKey, MAX_APPENDING_BYTES, MAX_APPENDING_KEYS};
+use super::rounds::{AbsentKey, MAX_APPENDING_KEYS};
 use super::{KeyAction, KeyError, KeyQueue, Stage};
 use crate::writer::entry::QueuedEntry;
 
@@ -44,6 +44,15 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
         self.order = Some(Order::default());
     }
 
+    pub fn keeps_order(&self) -> bool {
+        self.order.is_some()
+    }
+
+    /// After [`KeyQueue::keep_order`]: an entry before all requests may lack a receipt, so none is sent.
+    pub fn end_list(&mut self) {
+        self.order.iter_mut().for_each(|order| order.record_end(0, true));
+    }
+
     pub(super) fn has_due_group(&self) -> bool {
         let Some(order) = &self.order else { return false };
         let is_first_held =
@@ -64,9 +73,7 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
         let Some(order) = self.order.as_mut().filter(|_| self.appending.is_empty()) else { return };
         let mut group = Vec::new();
         for (request_id, request) in &mut self.requests {
-            if self.appending.len() >= MAX_APPENDING_KEYS
-                || self.appending_bytes >= MAX_APPENDING_BYTES
-            {
+            if self.appending.len() >= MAX_APPENDING_KEYS {
                 break;
             }
             let Some(version) = order.held.remove(request_id) else { break };

@@ -21,7 +21,7 @@ const MAX_ROUND_BYTES: usize = 512 << 10;
 const MAX_ORDERED_ROUNDS: usize = 8;
 /// No round starts while the writer has this much, because a read version expires while its entry waits.
 pub(super) const MAX_APPENDING_KEYS: usize = (1 << 16) - MAX_ORDERED_ROUNDS * MAX_ROUND_KEYS;
-pub(super) const MAX_APPENDING_BYTES: usize = 4 << 20;
+const MAX_APPENDING_BYTES: usize = 4 << 20;
 /// A conflict skips a whole submission and its successors. So the entries of one retry are divided into this many
 /// submissions for each conflict that they have had, and those before the contested key commit.
 const SUBMISSIONS_PER_CONFLICT: usize = 4;
@@ -80,8 +80,8 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
     fn may_start_round(&self) -> bool {
         !self.rounds.waiting.is_empty()
             && self.rounds.ordered.len() < MAX_ORDERED_ROUNDS
-            && self.appending.len() < MAX_APPENDING_KEYS
-            && self.appending_bytes < MAX_APPENDING_BYTES
+            // The lookups of a list's next group overlap the commit of this one.
+            && (self.keeps_order() || self.appending.len() < MAX_APPENDING_KEYS && self.appending_bytes < MAX_APPENDING_BYTES)
     }
 
     pub(super) fn get_round_time(&self) -> Option<Timestamp> {
