@@ -129,8 +129,11 @@ impl Client {
     ) -> Result<StreamWriter, Error> {
         self.link_supplied_checkpoint().await?;
         let (committee, stream_id) = (self.cluster().get_committee(), stream.stream_id);
+        // Before format version 3, an existing numbered stream in that range continues.
         if committee.is_keyed_stream(stream_id)
-            || head == StreamHead::EMPTY && committee.is_reserved_stream(stream_id)
+            || head == StreamHead::EMPTY
+                && committee.is_reserved_stream(stream_id)
+                && !Box::pin(self.list_streams(stream.member_id)).await?.contains(&stream_id)
         {
             return Err(EnvelopeError::ReservedStream(stream_id).into());
         }

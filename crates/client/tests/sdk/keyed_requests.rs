@@ -7,10 +7,10 @@ use futures::future::join_all;
 use futures::poll;
 use nuvale_api::proto::RefusalReason;
 use nuvale_client::{
-    AppendError, Client, ClientOptions, EntryIdentity, Envelope, InputCheck, KeyedWriter, MemberId,
-    NodeId, Rejection,
+    AppendError, Client, ClientOptions, EntryIdentity, Envelope, Error, InputCheck, KeyedWriter,
+    MemberId, NodeId, Rejection, StreamOptions,
 };
-use nuvale_types::{FormatVersion, Position};
+use nuvale_types::{FormatVersion, Position, StreamId, StreamKey};
 use tokio::task::unconstrained;
 
 use crate::mock::{Behavior, KEYED_VERSIONS, MockCluster, STREAM};
@@ -185,4 +185,17 @@ async fn a_list_continues_after_an_equal_original_and_ends_at_a_conflict() {
         ));
         assert_eq!(mock.lock_ledger().get_size(), 4);
     }
+}
+
+#[tokio::test]
+async fn before_version_3_only_an_existing_stream_of_the_reserved_range_opens() {
+    let (mock, stream_id) = (start_version_2().await, StreamId(u32::MAX - 1));
+    let client = build_client(&mock, LONG_TIMEOUT);
+    let open_stream = || {
+        client
+            .open_stream(stream_id, StreamOptions { first_sequence: Some(0), ..Default::default() })
+    };
+    assert!(matches!(open_stream().await, Err(Error::InvalidEnvelope(_))));
+    mock.lock_ledger().commit_entries(StreamKey { stream_id, ..STREAM }, &["entry".into()]);
+    open_stream().await.unwrap();
 }
