@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 
 from .encoding import Json
+from .envelope_checks import may_have_expired
 from .history import MIN_KEYED_STREAM_ID
 from .operations import APPEND_KINDS, Operation
 from .record import Findings
@@ -24,10 +25,14 @@ def get_requested_stream(entry: Json) -> int | None:
 
 
 def check_appends(operations: list[Operation], timeline: Timeline, findings: Findings) -> None:
-    positions: dict[str, int] = {}
+    positions: dict[str, list[int]] = defaultdict(list)
     for position, entry in timeline.entries.items():
-        first = positions.setdefault(entry["payload_base64"], position)
-        findings.expect(first == position, "exactly-once", f"{position} repeats position {first}")
+        for last in positions[entry["payload_base64"]][-1:]:
+            is_reuse = get_requested_stream(entry) is None and may_have_expired(
+                timeline.block_times_ms, last, position
+            )
+            findings.expect(is_reuse, "exactly-once", f"{position} repeats position {last}")
+        positions[entry["payload_base64"]].append(position)
         check_origin(position, timeline, findings)
     streams: dict[tuple[int, int | None], list[Json]] = defaultdict(list)
     for entry in timeline.entries.values():
@@ -36,8 +41,12 @@ def check_appends(operations: list[Operation], timeline: Timeline, findings: Fin
     appends = [operation for operation in operations if operation.request["kind"] in APPEND_KINDS]
     for operation in appends:
         request, response = operation.request, operation.response
-        found = [positions.get(entry["payload_base64"]) for entry in request["entries"]]
         acknowledged = [receipt["position"] for receipt in operation.parse_lines()]
+        # Only an expired key gives a payload a second position.
+        found = [
+            max(positions[entry["payload_base64"]], key=acknowledged.__contains__, default=None)
+            for entry in request["entries"]
+        ]
         is_kept = set(acknowledged) <= set(found) and None not in found[: response.committed_count]
         is_kept &= response.status != "succeeded" or acknowledged == found
         findings.expect(is_kept, "P1", f"{operation} got {acknowledged}, and is at {found}")

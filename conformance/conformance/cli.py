@@ -15,15 +15,19 @@ class Cli:
     binary: Path
     cluster_directory: Path
 
-    def run_command(
-        self, key: str, checkpoint_file: Path, *arguments: object, stdin: bytes = b""
-    ) -> subprocess.CompletedProcess[bytes]:
+    def build_command(self, key: str, checkpoint_file: Path, *arguments: object) -> list[str]:
         command = [
             *(self.binary, *arguments),
             *("--cluster", self.cluster_directory, "--key", self.cluster_directory / key),
             *("--checkpoint-file", checkpoint_file),
         ]
-        return subprocess.run(list(map(str, command)), input=stdin, capture_output=True)
+        return list(map(str, command))
+
+    def run_command(
+        self, key: str, checkpoint_file: Path, *arguments: object, stdin: bytes = b""
+    ) -> subprocess.CompletedProcess[bytes]:
+        command = self.build_command(key, checkpoint_file, *arguments)
+        return subprocess.run(command, input=stdin, capture_output=True)
 
     def fetch_lines(self, key: str, *arguments: object) -> list[bytes]:
         """Returns the output of a command that starts without a known checkpoint."""

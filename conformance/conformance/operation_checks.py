@@ -37,7 +37,7 @@ def check_operations(
         findings.counts["_".join(names)] += 1
     check_appends(operations, timeline, findings)
     check_reads(operations, ledger, timeline, findings)
-    check_block_times(timeline, findings)
+    check_block_times(timeline, record.wrong_clocks_end_s, findings)
     check_receipt_times(operations, timeline, findings)
 
 
@@ -102,9 +102,12 @@ def check_outages(
         findings.expect(not is_inside, "P4", f"{operation} has a new entry before {end_s}")
 
 
-def check_block_times(timeline: Timeline, findings: Findings) -> None:
+def check_block_times(timeline: Timeline, wrong_clocks_end_s: float, findings: Findings) -> None:
     """Block times never decrease, and lie near the time between sending and the first receipt."""
-    times_s = [(at, timeline.block_times_ms[at] / 1000) for at in timeline.entries]
+    min_size = timeline.get_min_size(wrong_clocks_end_s)
+    times_s = [
+        (at, timeline.block_times_ms[at] / 1000) for at in timeline.entries if at >= min_size
+    ]
     for (_, previous_s), (position, time_s) in pairwise(times_s):
         findings.expect(previous_s <= time_s, "block-time", f"the time decreases at {position}")
     for position, time_s in times_s:

@@ -22,6 +22,8 @@ class Record:
     """Those of all instances of `Worker`."""
     outages: list[tuple[float, float]] = field(default_factory=list)
     """Intervals of Unix time in which no quorum of nodes could communicate."""
+    wrong_clocks_end_s: float = 0
+    """The Unix time until which more than `max_faulty` nodes had wrong clocks."""
     broken_node_ids: set[int] = field(default_factory=set)
     """The only nodes that evidence may name."""
     equivocating_node_ids: set[int] = field(default_factory=set)
