@@ -4,6 +4,7 @@
 //! state, and the [`driver`] performs its actions: [`lookups`], appends and reads of [`originals`]. A ledger of format
 //! version 2 takes the [`single_stream`] writer instead.
 
+mod bulk;
 mod driver;
 mod lookups;
 mod originals;
@@ -12,7 +13,6 @@ mod record;
 mod shared;
 mod single_stream;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -23,7 +23,6 @@ use nuvale_types::envelope::KeyDigest;
 use nuvale_types::{Envelope, EnvelopeError, MemberId};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::unconstrained;
 use tokio::time::timeout_at;
 
 pub use self::outcome::KeyedEntry;
@@ -129,31 +128,14 @@ impl KeyedWriter {
         &self,
         entries: impl IntoIterator<Item = (Envelope, Bytes)>,
     ) -> Vec<Result<KeyedEntry, AppendError>> {
-        let (mut entries, mut pending, mut outcomes) =
-            (entries.into_iter(), VecDeque::new(), Vec::new());
-        let mut failure = None;
-        while failure.is_none()
-            && let Some((envelope, payload)) = entries.next()
-        {
-            pending.push_back(self.append_when_ready(&envelope, &payload).await);
-            while let Some(outcome) =
-                pending.front_mut().and_then(|it| unconstrained(it).now_or_never())
-            {
-                failure = outcome
-                    .as_ref()
-                    .err()
-                    .filter(|it| matches!(it, AppendError::Unknown(_)))
-                    .cloned();
-                outcomes.push(outcome);
-                pending.pop_front();
-            }
-        }
-        for outcome in pending {
-            outcomes.push(outcome.await);
-        }
-        outcomes
-            .extend(entries.map(|_| Err(failure.clone().expect("only a failure leaves entries"))));
-        outcomes
+        #[expect(
+            clippy::async_yields_async,
+            reason = "the outcome is awaited after later entries are queued"
+        )]
+        let queue_entry = |(envelope, payload): (Envelope, Bytes)| async move {
+            self.append_when_ready(&envelope, &payload).await
+        };
+        bulk::append_entries(entries, queue_entry).await
     }
 
     async fn reserve_space(
