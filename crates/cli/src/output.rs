@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::future::OptionFuture;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use nuvale_client::format_json;
+use nuvale_client::{format_json, is_display_control};
 use nuvale_client::{has_thread_pool, run_on_new_thread};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
@@ -102,9 +102,10 @@ pub fn print_in_parallel<T: Sync>(
     })
 }
 
-/// Writes `text` and a line end to stderr.
+/// Writes `text` and a line end to stderr. It may quote any input, so no control character but the line feed remains.
 pub fn print_progress(text: impl Display) {
-    crate::stderr::write_record(format!("{text}\n").as_bytes());
+    let is_replaced = |character| character != '\n' && is_display_control(character);
+    crate::stderr::write_record(format!("{text}\n").replace(is_replaced, " ").as_bytes());
 }
 
 /// Shows a count and its rate on stderr, if that is a terminal, until the value is dropped.

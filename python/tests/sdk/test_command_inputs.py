@@ -34,3 +34,17 @@ def test_commands_fetch_the_epochs_that_an_empty_epoch_file_lacks(cluster, tmp_p
         epoch_file.write_text("")
         run_command(BINARY, *arguments, "--cluster", genesis, "--key", cluster.get_key_file())
         assert "certificate" in epoch_file.read_text()
+
+
+def test_errors_print_no_control_character_of_an_input(stopped_cluster, tmp_path):
+    key = "--key", stopped_cluster.get_key_file()
+    (records := tmp_path / "records").write_text('{"a\\u001b[2K\\nb\\u202e": 1}\n')
+    (cluster_file := tmp_path / "cluster.toml").write_text(
+        '"a\\u001b[2K b\\u202e" = 1\n' + stopped_cluster.cluster_file.read_text()
+    )
+    for arguments in [
+        ("append", "--records", records, "--cluster", stopped_cluster.cluster_file),
+        ("read", "--cluster", cluster_file),
+    ]:
+        result = subprocess.run([BINARY, *arguments, *key], capture_output=True, text=True)
+        assert "`a [2K b `" in result.stderr

@@ -6,6 +6,8 @@ use nuvale_types::{Envelope, MemberId};
 use serde::Deserialize;
 use serde::de::Error as _;
 
+use crate::display_controls::is_display_control;
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct KeyedRecord {
@@ -21,7 +23,7 @@ impl KeyedRecord {
     /// Returns the envelope and the payload.
     pub fn parse_line(json: &[u8]) -> serde_json::Result<(Envelope, Bytes)> {
         let Self { idempotency_key, recipients, reference, payload_base64 } =
-            serde_json::from_slice(json)?;
+            serde_json::from_slice(json).map_err(remove_display_controls)?;
         if payload_base64.is_empty() {
             return Err(serde_json::Error::custom("`payload_base64` is empty"));
         }
@@ -30,4 +32,9 @@ impl KeyedRecord {
             payload_base64,
         ))
     }
+}
+
+/// The message of `error` may have the name of an unknown field.
+fn remove_display_controls(error: serde_json::Error) -> serde_json::Error {
+    serde_json::Error::custom(error.to_string().replace(is_display_control, " "))
 }
