@@ -54,3 +54,13 @@ the block layer instead. The largest member of the workload receives 23,000 entr
 ## Open
 
 Keys have since moved to [an index of their own](key-index.md). The runs of recipients and references are still never archived.
+
+A design for that, which is not built:
+
+- A run is archived once no merge will take it and every segment of its positions is archived. It is evicted with those segments, and its header page stays local.
+- A search reads its other pages by range, through the page cache. An unreachable archive makes the range uncovered, as for its entries. A page's checksum already covers its address.
+- A search without times probes one filter page of every run, so ten years would cost thousands of requests. The filter pages must therefore stay local, or be merged per month.
+- Runs are derived data, and their bounds differ between nodes. A lost object becomes a gap and no damage, so the manifest, the listing, `audit --archive`, backups and `wipe` need a kind of object that no copy depends on.
+- A node that has lost `index/` lists the objects, and accepts each whose root matches its log. That also ends the second reading of the history.
+
+The fourth point changes the manifest's format, and every reader of it needs tests with crashes and outages. That was not attempted.
