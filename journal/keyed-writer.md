@@ -79,8 +79,29 @@ Three alternating runs on a LAN, of 6 s at 3,000 a second and 8 s at the peak. C
 
 Each row had its own machines. The paired ratios of p99 are 1.5 to 1.9 at 3,000 a second, and 3 to 16 at the peak. Four read threads, at their low priority, helped one writer and not two or ten, so the node keeps two.
 
+## What a lookup waits for
+
+`perf` recorded every context switch of four nodes' read threads for 15 s of `envelopes.toml` with 40 followers, which is 120 s of thread time. The machine had a load average of about 140, which inflates every preemption.
+One run each. The sums are in seconds.
+
+| The read thread is | Release build, 37,000/s | Debug build, 12,000/s | The same with both changes |
+|---|---|---|---|
+| Preempted outside the key index | 59.7 | 50.2 | 59.9 |
+| Preempted inside it | 13.7 | 14.8 | 16.8 |
+| Waiting for the key index's lock | 1.2 | 2.2 | 2.6 |
+| Waiting for the envelope index's lock | 1.9 | 3.7 | 3.2 |
+| Waiting for another read-write lock, mostly the ledger index's | 5.3 | 5.5 | 3.6 |
+
+I had guessed that a background thread held the key index's lock. So one change gave that index's backlog a thread of normal priority, and another gave lookups the size and the epochs without the ledger index's lock.
+Neither was kept. The wait for the key index did not fall, and the threads then waited for the ledger index in other reads.
+
+A lookup mostly waits for its own thread, which has a low priority and also serves reads and inboxes. That thread indexes the newest keys too, with the write lock, which probably explains the other thread's waits.
+So lookups need a connection and threads of their own, at normal priority, together with both changes. That costs a client `max_faulty + 1` descriptors, and is not built: only idle machines can show its gain.
+
+A faulty origin's false claim of a used sequence number doubles the writer's range of streams once, and the writer then leaves that origin. By reading, that can raise a member's keyed streams to 1,024, which no limit counts.
+
 ## What stands in the way
 
 - A submission takes four requests and four responses, not one of each, and these machines pay for packets. A lookup could share the `Append` connection with the origin, and one process could send one frame for all its members.
-- The read threads wait up to 100 ms within a search. Which lock they wait for is not measured. A lookup should read a snapshot that no commit or flush holds.
+- The read threads wait up to 100 ms within a search. On a busy machine [they are mostly preempted](#what-a-lookup-waits-for).
 - The commits of entries with envelopes take twice as long. No run separated recipients and references from keys, so part of every ratio here is not the keys'.
