@@ -439,6 +439,11 @@ fn a_signed_loss_makes_only_the_keys_of_its_members_unknown() {
 
     // An archive may have the tables, so the next start must need none of them.
     drop(node);
+    // A snapshot of each part takes its rows out of the next start's memory.
+    drop(TestNode::open(
+        directory.path(),
+        StorageOptions { snapshot_interval_bytes: 0, ..build_options() },
+    ));
     let disk = Arc::new(UnreadableSubmissions::default());
     let options = StorageOptions { page_io: disk.clone(), ..build_options() };
     let mut node = TestNode::open(directory.path(), options);
