@@ -8,4 +8,4 @@
 
 **Fix:** Every reader of all of a member's streams uses it. Such a reader already relies on the nodes for the list of those streams.
 
-**Test:** `a_member_with_lost_entries_exports_from_a_position_after_the_loss`, which was expected to fail before.
+**Test:** `a_member_with_lost_entries_exports_from_a_position_after_the_loss`, which was expected to fail before, and `a_member_exports_its_entry_in_the_block_after_a_loss`.
