@@ -22,7 +22,7 @@ Three more changes belong to it:
 
 - The backoff and its extension are one counter, which gains [three levels per `f + 1` failed views](bugs/bug-backoff-ignored-the-cluster-size.md).
 - Only a rejoin record [skips failed leaders](bugs/bug-timeouts-skipped-unjudged-leaders.md).
-- R3 counted a stall from `f + 1` timeouts. Nodes now send none while the quorum needs the restarted node, so `f + 1` probing nodes count too. One of them is honest and waits for the leader, and the node must still see no new view or certificate for 1 s.
+- R3 counted a stall from `f + 1` timeouts. Nodes now send none while the quorum needs the restarted node, so `f + 1` probing nodes count too, apart from [the first probe of a connection](bugs/bug-first-probes-counted-as-a-stall.md). One of them is honest and waits for the leader, and the node must still see no new view or certificate for 1 s.
 
 | | Before | After |
 |---|---|---|

@@ -17,8 +17,10 @@ use crate::ranking::find_ranked;
 use crate::timers::Timer;
 use crate::{Message, Timestamp};
 
-/// Tells these probes from those of the inbound link. The other bits of the ID are the time of sending.
+/// Tells these probes from those of the inbound link. The lowest 62 bits of the ID are the time of sending.
 const QUORUM_PROBE_FLAG: u64 = 1 << 63;
+/// Marks the first probe of a connection, which does not show that its sender waits for the leader (R3).
+const FIRST_PROBE_FLAG: u64 = 1 << 62;
 /// A response time holds for its own length, up to this. A probe may find a slow disk between two writes.
 const MAX_DELAY_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -32,7 +34,7 @@ fn encode_probe_id(now: Timestamp) -> u64 {
 
 /// Probes a new connection, whose queues are still empty.
 pub(super) fn send_first_probe(peer: NodeId, environment: &mut Environment) {
-    let id = encode_probe_id(environment.now());
+    let id = FIRST_PROBE_FLAG | encode_probe_id(environment.now());
     environment.outbox.send(peer, Message::Probe { id, padding_bytes: 0 });
 }
 
@@ -87,7 +89,9 @@ impl ResponseTimes {
         writes: [WriteCounts; 2],
         now: Timestamp,
     ) {
-        self.probe_arrival_times.insert(voter_id, now);
+        if id & FIRST_PROBE_FLAG == 0 {
+            self.probe_arrival_times.insert(voter_id, now);
+        }
         let write_counts = writes.map(|counts| counts.requested);
         self.pending_probes.entry(voter_id).or_insert(PendingProbe { id, write_counts });
     }
@@ -127,7 +131,7 @@ impl ResponseTimes {
     }
 
     pub fn record_response(&mut self, voter_id: NodeId, id: u64, now: Timestamp) {
-        let probed_at = Timestamp::from_nanos(id & !QUORUM_PROBE_FLAG);
+        let probed_at = Timestamp::from_nanos(id & !(QUORUM_PROBE_FLAG | FIRST_PROBE_FLAG));
         // The probe may be of an earlier start of this node.
         if probed_at > now {
             return;

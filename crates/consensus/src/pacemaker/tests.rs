@@ -330,6 +330,26 @@ fn a_node_responds_once_the_writes_before_the_probe_are_durable_and_it_may_join(
     }
 }
 
+#[test]
+fn the_probes_of_a_wait_show_a_failing_view_and_those_of_new_connections_do_not() {
+    for is_waiting in [false, true] {
+        let (mut sender, mut recipient) = (Follower::new(), Follower::new());
+        if is_waiting {
+            sender.environment.advance_time(60 * MILLISECOND);
+            sender.pacemaker.check_leader(FOLLOWING, None, &sender.chain, &mut sender.environment);
+        } else {
+            sender.pacemaker.handle_connection(NodeId(1), &mut sender.environment);
+        }
+        let [Message::Probe { id, .. }] = sender.environment.take_messages()[..] else {
+            panic!("expected one probe, and is_waiting is {is_waiting}");
+        };
+        for peer in (1..7).map(NodeId) {
+            recipient.pacemaker.handle_probe(peer, id, [NO_WRITES; 2], START_TIME);
+        }
+        assert_eq!(recipient.pacemaker.is_view_failing(START_TIME), is_waiting);
+    }
+}
+
 /// The node is behind for one of every ten steps.
 #[test]
 fn a_lag_pauses_the_timer_of_an_offer_and_does_not_restart_it() {
