@@ -17,6 +17,7 @@ A node that is about to time out asks first. It probes all voters, each responds
 A missing response is slow, not fast. Faulty nodes can therefore lower the result only by responding, and cannot raise it. A healthy cluster sends one probe per new connection, and no other.
 
 The probe is the existing `Probe` message with the highest bit of its ID set. Release 0.8.0 responds to it at once, so in a mixed cluster its slow disks fall back on the extension, and it does so for those of the upgraded nodes.
+A review measured that on real processes, with two nodes down and a needed counter of 1 s per write: four appends took 4 to 8 s each with one release, and 4 to 50 s with both. Keeping the announcements would avoid it, and would serve only the upgrade.
 
 Three more changes belong to it:
 
@@ -26,10 +27,10 @@ Three more changes belong to it:
 
 | | Before | After |
 |---|---|---|
-| Rules in V1 | 37 | 29 |
+| Rules in V1 | 37 | 30 |
 
 Deleted: those seven (the announcements are two, with the two writes in the proposal limit), the extension's own counter and decay, the suspension's expiry and doubling, the restart of the watchdog after a lag, the offers' own pause, and the joiners' skip. That is 13.
-Added: the probe, the multiple of its result, the result's lifetime, the first probe of a connection, and the backoff's period.
+Added: the probe, the multiple of its result, the result's lifetime, the first probe of a connection, the backoff's period, and [the exception for a node without a connected quorum](bugs/bug-partial-partition-kept-a-useless-leader.md).
 
 | Case | Before | After |
 |---|---|---|

@@ -412,6 +412,11 @@ impl Pacemaker {
     fn judge_wait(&mut self, wait: Wait, environment: &mut Environment) {
         let Wait { fault, since, delay, limit } = wait;
         let quorum_delay = self.responses.find_quorum_delay(since, &self.config, environment.now());
+        // Without connections to a quorum no measurement is possible, and another leader may still reach one.
+        let quorum_delay = match self.is_quorum_connected(&environment.peers) {
+            true => quorum_delay,
+            false => Some(Duration::ZERO),
+        };
         let Some(quorum_delay) = quorum_delay.filter(|_| delay >= limit) else { return };
         self.watchdog.reset_slow_time(fault);
         if delay >= fault.count_allowed_responses() * quorum_delay {
@@ -419,6 +424,11 @@ impl Pacemaker {
                 format_args!("{fault:?} for {delay:?}, and the quorum's delay is {quorum_delay:?}");
             self.accuse_leader(reason, environment);
         }
+    }
+
+    fn is_quorum_connected(&self, peers: &ConnectedPeers) -> bool {
+        let voters = peers.iter().filter(|peer| self.config.committee.get_voter(*peer).is_ok());
+        voters.count() + 1 >= self.config.quorums().quorum
     }
 
     fn accuse_leader(&mut self, reason: Arguments, environment: &mut Environment) {

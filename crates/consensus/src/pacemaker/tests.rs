@@ -315,6 +315,16 @@ fn a_view_gets_eight_response_times_of_the_fastest_quorum() {
     }
 }
 
+/// A leader that reaches a quorum may exist although the followers do not reach each other.
+#[test]
+fn a_node_without_connections_to_a_quorum_judges_by_the_limit_alone() {
+    let response_delays_ms = [Some(0), Some(0), Some(0), None, None, None];
+    let mut follower = Follower { response_delays_ms, ..Follower::new() };
+    (4..7).for_each(|peer| follower.environment.peers.set_connected(NodeId(peer), false));
+    follower.enter_view(2);
+    assert_eq!(follower.measure_timeout_ms(), Some(100));
+}
+
 #[test]
 fn a_node_responds_once_the_writes_before_the_probe_are_durable_and_it_may_join() {
     let Follower { mut pacemaker, chain, mut environment, .. } = Follower::new();

@@ -268,8 +268,8 @@ fn a_connected_standby_node_is_no_part_of_a_quorum() -> Result<(), Violation> {
     simulation.restart_host(get_host(3));
     simulation.run_for(Duration::from_secs(3))?;
     assert_eq!(simulation.get_status(get_host(3)).state, NodeState::CatchingUp);
-    // V1: only a node that is connected to a quorum times out, or skips disconnected leaders.
-    assert_eq!(views.try_iter().max(), None);
+    // V1: only a node that is connected to a quorum skips disconnected leaders.
+    assert_eq!(views.try_iter().max(), Some(status.view));
     Ok(())
 }
 

@@ -1,0 +1,13 @@
+# A partial partition kept a leader that reached no quorum
+
+**Found by** an independent review of [the probes](../quorum-response-time.md), on real processes. No release has this regression.
+
+**Symptom.** Two of three sites were cut from each other, and one node of the third was down. Its other node reached all six, but never became the leader, and appends stopped.
+
+**Cause.** A node timed out only once a quorum had responded to its probes. I had assumed that no view can commit if a follower reaches no quorum, but only the leader must.
+
+**Fix.** A node that is connected to no quorum judges by the limit alone.
+
+**Cost.** Such a node again sends a timeout during a partition. A view still ends only on a quorum's.
+
+**Tests.** `a_node_without_connections_to_a_quorum_judges_by_the_limit_alone`, and `a_connected_standby_node_is_no_part_of_a_quorum`, whose assertion I had changed to fit the regression.
