@@ -29,8 +29,9 @@ Seed 2. A cell has the failed appends, or else the longest wait. These builds ha
 Arrival order is unfair under overload, so it applies only after an outage: for four times its length, at most 20 s. A node that restarts assumes an outage.
 A member that floods in that time gets a third of the budget, and the order protects nobody from three such members.
 
-The earned credit no longer follows the commit rate, which is zero when an outage ends. With that limit, the same build failed 1,294 appends of seed 2, and without it none.
-Its cost is on clusters below 15 MB/s: at 10 MB/s, one member's overload queues for 344 ms in a unit test, where it queued for under 200.
+In that time the earned credit also ignores the commit rate, which is zero when an outage ends. With that limit, the same build failed 1,294 appends of seed 2, and without it none.
+I first deleted the limit altogether, and the next table is of that build. An idle cluster then admitted a burst of 20 MB at once, and a node on a link of 250 MB/s received 36 MB for it.
+At 10 MB/s, one member's overload also queued for 344 ms in a unit test, against under 200.
 
 | Seed, connections | Before | After, with [the new routing](hedging.md#moves-only-after-a-comparison) |
 |---|---|---|

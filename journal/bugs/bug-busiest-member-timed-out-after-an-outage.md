@@ -6,7 +6,7 @@
 
 **Cause:** Equal shares, the member's budget and the writer's window each let all other members drain their backlogs first.
 
-**Fix:** After an outage a node admits in the order of arrival, and doubles a member's budget. The window equals a node's highest credit, and credit ignores the commit rate. [The options and costs](../overload-recovery.md).
+**Fix:** After an outage a node admits in the order of arrival, doubles a member's budget, and ignores the commit rate. The window equals a node's highest credit. [The options and costs](../overload-recovery.md).
 
 **Not fixed:** Machines that commit no more than is offered still fail appends.
 

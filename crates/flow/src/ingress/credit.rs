@@ -4,9 +4,13 @@
 //! fraction that it originated of the latest commits. The parts of all nodes therefore add up to twice
 //! the budget, however uneven the load is. No latency enters, so a backlog cannot shrink the credit.
 
+use std::time::Duration;
+
 use foldhash::HashMap;
 use nuvale_types::limits::MAX_SUBMISSION_BYTES;
 use nuvale_types::{MemberId, Submission};
+
+use crate::Timestamp;
 
 /// No honest origin has more uncommitted bytes, counting up to 1 KiB of overhead for each batch.
 pub const MAX_ORIGIN_CREDIT_BYTES: usize = 8 << 20;
@@ -23,6 +27,9 @@ const MAX_BUDGET_BYTES: usize = 64 << 20;
 const MEMBER_BUDGET_DIVISOR: usize = 6;
 /// The same after an outage, when the cluster's whole budget is in use, and a member's is its share of the commits.
 const RECOVERY_BUDGET_DIVISOR: usize = 3;
+/// The earned part is at most what the cluster commits in this time per node, which keeps the queue of
+/// a slow cluster short. After an outage that rate is zero, and does not apply.
+const MAX_EARNED_TIME_PER_NODE: Duration = Duration::from_millis(25);
 
 pub fn get_cost(submission: &Submission) -> usize {
     submission.encoded().len() + SUBMISSION_COST_BYTES
@@ -55,6 +62,9 @@ pub struct Credit {
     pub is_recovering: bool,
     total: Account,
     members: HashMap<MemberId, Account>,
+    /// A moving average of what the cluster commits in `MAX_EARNED_TIME_PER_NODE` per node.
+    recent_bytes: usize,
+    committed_at: Timestamp,
 }
 
 impl Credit {
@@ -68,7 +78,8 @@ impl Credit {
 
     fn has_credit(&self, account: &Account, budget_bytes: usize) -> bool {
         let earned_bytes = budget_bytes * account.originated_bytes / account.committed_bytes.max(1);
-        let limit_bytes = budget_bytes / self.node_count + earned_bytes;
+        let max_earned_bytes = if self.is_recovering { usize::MAX } else { self.recent_bytes };
+        let limit_bytes = budget_bytes / self.node_count + earned_bytes.min(max_earned_bytes);
         account.used_bytes < limit_bytes.min(MAX_LIMIT_BYTES)
     }
 
@@ -97,6 +108,14 @@ impl Credit {
         self.members.get_mut(&member_id).expect("the member has taken bytes").used_bytes -= bytes;
     }
 
+    /// `bytes` have committed since the previous call.
+    pub fn record_commit_rate(&mut self, bytes: usize, now: Timestamp) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.committed_at, now));
+        let window = MAX_EARNED_TIME_PER_NODE * self.node_count as u32;
+        let kept_fraction = window.div_duration_f64(window + elapsed);
+        self.recent_bytes = ((self.recent_bytes + bytes) as f64 * kept_fraction) as usize;
+    }
+
     /// Takes each committed submission of every origin.
     pub fn record_commit(&mut self, member_id: MemberId, bytes: usize, is_own: bool) {
         let budget_bytes = self.get_budget_bytes();
@@ -114,6 +133,7 @@ mod tests {
     fn measure_member_credit_kib(divisor: usize) -> usize {
         let (mut credit, member_id) = (Credit::new(7), MemberId(0));
         (0..100_000).for_each(|index| credit.record_commit(member_id, 1024, index % divisor == 0));
+        credit.record_commit_rate(100 << 20, Timestamp::ZERO);
         while credit.is_available_to(member_id) {
             credit.take_bytes(member_id, 1024);
         }

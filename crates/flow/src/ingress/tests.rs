@@ -245,12 +245,12 @@ fn latency_that_other_origins_cause_does_not_limit_a_steady_rate() {
 }
 
 #[test]
-fn lasting_overload_queues_no_more_than_the_budget_of_its_member() {
+fn lasting_overload_does_not_raise_the_target_latency() {
     let (bytes_per_ms, latency) =
         World::new().run_saturated(10_000, Duration::from_millis(2), 35_000);
     assert!(bytes_per_ms > 9000, "{bytes_per_ms} bytes per ms");
-    // A sixth of 16 MiB, and a quarter of that again, take 350 ms at this rate.
-    assert!(latency < Duration::from_millis(360), "{latency:?}");
+    // The fixed part alone takes 105 ms at this rate.
+    assert!(latency < Duration::from_millis(200), "{latency:?}");
 }
 
 /// Member 0 queues long submissions, and then member 1 a short one. Returns whose is admitted first.
