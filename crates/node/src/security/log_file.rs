@@ -2,16 +2,20 @@
 //!
 //! A full log deletes the oldest records of the keys that have the most, so no key can displace another's.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufRead, BufReader, BufWriter, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use serde::Deserialize;
 
 /// `security.jsonl` is rotated at this fraction of the log's size.
 const FILE_COUNT: u64 = 8;
+/// A rotation reads the whole log. If it fails, as on a full disk, the next waits this many times its duration.
+const RETRY_DELAY_FACTOR: u32 = 20;
 const FILE_MODE: u32 = 0o640;
 
 /// The key that a record is charged to. Those without a proved key share `None`.
@@ -49,9 +53,15 @@ pub(super) struct LogFiles {
     pub directory: PathBuf,
     /// Of all files together.
     pub max_bytes: u64,
+    /// After a failed rotation, when the next may start, and the kind of its error.
+    retry: Cell<Option<(Instant, ErrorKind)>>,
 }
 
 impl LogFiles {
+    pub fn new(directory: PathBuf, max_bytes: u64) -> Self {
+        Self { directory, max_bytes, retry: Cell::new(None) }
+    }
+
     fn get_path(&self, index: u64) -> PathBuf {
         self.directory.join(match index {
             0 => "security.jsonl".to_owned(),
@@ -141,7 +151,14 @@ impl LogFiles {
         }
         let length = fs::metadata(self.get_path(0)).map_or(0, |metadata| metadata.len());
         if length > 0 && length + lines.len() as u64 > self.max_bytes / FILE_COUNT {
-            self.rotate_files()?;
+            let start_time = Instant::now();
+            if let Some((_, kind)) = self.retry.get().filter(|(time, _)| start_time < *time) {
+                return Err(kind.into());
+            }
+            self.rotate_files().inspect_err(|error| {
+                let retry_time = start_time + RETRY_DELAY_FACTOR * start_time.elapsed();
+                self.retry.set(Some((retry_time, error.kind())));
+            })?;
         }
         open_for_appending(&self.get_path(0))?.write_all(lines)
     }
@@ -166,7 +183,7 @@ mod tests {
     #[test]
     fn the_files_keep_the_newest_whole_lines_within_max_bytes() {
         let directory = tempfile::tempdir().unwrap();
-        let files = LogFiles { directory: directory.path().join("security"), max_bytes: 800 };
+        let files = LogFiles::new(directory.path().join("security"), 800);
         for index in 0..1000 {
             files.append_lines(format!("{index:09}\n").as_bytes()).unwrap();
         }
@@ -181,9 +198,25 @@ mod tests {
     }
 
     #[test]
+    fn a_failed_rotation_is_not_repeated_before_its_retry_time() {
+        let directory = tempfile::tempdir().unwrap();
+        let files = LogFiles::new(directory.path().to_owned(), 80);
+        (0..8).for_each(|_| files.append_lines(b"123456789\n").unwrap());
+        let temporary_path = directory.path().join("security.tmp");
+        fs::create_dir(&temporary_path).unwrap();
+        let kind = files.append_lines(b"next\n").unwrap_err().kind();
+        fs::remove_dir(&temporary_path).unwrap();
+        let (retry_time, _) = files.retry.get().unwrap();
+        files.retry.set(Some((retry_time + std::time::Duration::from_secs(3600), kind)));
+        assert_eq!(files.append_lines(b"next\n").unwrap_err().kind(), kind);
+        files.retry.set(Some((Instant::now(), kind)));
+        files.append_lines(b"next\n").unwrap();
+    }
+
+    #[test]
     fn floods_displace_only_the_records_of_their_own_keys() {
         let directory = tempfile::tempdir().unwrap();
-        let files = LogFiles { directory: directory.path().join("security"), max_bytes: 16_000 };
+        let files = LogFiles::new(directory.path().join("security"), 16_000);
         let format_line = |event: &str, key: &str, index: usize| {
             format!("{}\n", serde_json::json!({ "event": event, "key": key, "index": index }))
         };

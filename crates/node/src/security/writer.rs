@@ -82,10 +82,10 @@ impl SecurityLogWriter {
     }
 
     fn write_records(&self, inbox: &mpsc::Receiver<Message>) {
-        let files = LogFiles {
-            directory: self.directory.clone(),
-            max_bytes: self.max_bytes.map_or(DEFAULT_MAX_BYTES, u64::from),
-        };
+        let files = LogFiles::new(
+            self.directory.clone(),
+            self.max_bytes.map_or(DEFAULT_MAX_BYTES, u64::from),
+        );
         let mut logged_epoch = self.ledger.get_epochs().current().epoch();
         let mut records = vec![
             json!({ "time": format_time(SystemTime::now()), "event": "started", "epoch": logged_epoch }),
