@@ -10,11 +10,13 @@ Each design record has the problem, every option that was tried with its numbers
 - [A quorum's votes after one pair of writes](echo-round.md)
 - [The waits around a commit](commit-waits.md)
 - [Judging the leader](judging-the-leader.md)
+- [Judging it by the quorum's response time](quorum-response-time.md)
 - [One synchronous write per vote](one-write.md)
 - [Splitting the replica](replica-components.md)
 - [Rejoining with a current, old or empty disk](rejoin.md)
 - [A witness of the counter](counter-witness.md)
 - [Evidence at any distance](evidence.md)
+- [A spool for received votes](vote-spool.md)
 - [Format versions](format-versions.md)
 - [Ed25519 lists or BLS multisignatures in certificates](certificate-signatures.md)
 - [The enclave's executable](enclave-executable.md)
@@ -59,6 +61,7 @@ Each design record has the problem, every option that was tried with its numbers
 - [Why writers stayed on a faulty origin for seconds](faulty-origins.md)
 - [One budget for clients](client-budget.md)
 - [Draining the backlog of an outage](outage-recovery.md)
+- [Recovery after an outage or an overload](overload-recovery.md)
 - [What the fixes cost together](cost-of-fixes.md)
 
 ## Keys
@@ -114,6 +117,8 @@ Each design record has the problem, every option that was tried with its numbers
 - [Conflicts by key](conflicts-by-key.md)
 - [The keyed writer](keyed-writer.md)
 - [The key index](key-index.md)
+- [When a key expires](key-expiry.md)
+- [The order of a list under one key](ordered-key-lists.md)
 - [Where a node gets its key window](key-window-state.md)
 - [The terms of keys, and the key window](key-terms-and-window.md)
 - [Knowing that an epoch is current](current-epoch.md)
@@ -133,6 +138,7 @@ Each design record has the problem, every option that was tried with its numbers
 - [Long faults in the simulator](long-faults.md)
 - [Simulated changes of `f` and of members, and disasters during a change](simulated-reconfigurations.md)
 - [Fault injection](fault-injection.md)
+- [Seeded faults on real processes](seeded-process-faults.md)
 - [The load generator and the history checker](load-generator.md)
 - [The independent check](independent-check.md)
 - [Reviews of the fixes of 0.9.0, and open leads](reviews-of-0-9-0.md)
