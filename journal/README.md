@@ -22,6 +22,7 @@ Each design record has the problem, every option that was tried with its numbers
 - [The enclave's executable](enclave-executable.md)
 - [What faulty nodes can make the others log and wait for](faulty-load.md)
 - [Catching up](catch-up.md)
+- [Nodes that fail and return at the peak](returning-nodes.md)
 - [Bulk transfers without a rate](bulk-transfers.md)
 - [Large clusters](large-clusters.md)
 - [Roles in large clusters](large-cluster-roles.md)

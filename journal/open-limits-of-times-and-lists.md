@@ -22,7 +22,7 @@ but a reader could still not rely on the time. The receipt's claim stays true: t
 A quorum has locked a block and voted for it. In one run the leader collects the votes, gives a client its receipt, and is cut off. In another the votes are lost. The other nodes see the same in both. The first run forbids a time after
 that receipt's, which could move the entry past a cutoff. So the block keeps its time in the second too. The time is still true in one sense: a quorum held the entry at most 10 s later.
 
-Test: `known_issue_a_block_that_commits_after_an_outage_has_a_recent_time`.
+Test: `assumption_a_block_that_commits_after_an_outage_has_a_recent_time`.
 
 ## The only reachable node postdates a fetched receipt
 

@@ -367,7 +367,7 @@ fn known_issue_faulty_nodes_date_no_entry_ahead_before_the_first_close_record()
 
 /// S8: a quorum has echoed the block, and no vote arrives for a minute.
 #[test]
-fn known_issue_a_block_that_commits_after_an_outage_has_a_recent_time() -> Result<(), Violation> {
+fn assumption_a_block_that_commits_after_an_outage_has_a_recent_time() -> Result<(), Violation> {
     let mut simulation = start_cluster(Scenario::new(7, 0))?;
     simulation.set_packet_filter(|_, _, packet| {
         !matches!(packet.find_message(), Some(Message::Votes(_)))
