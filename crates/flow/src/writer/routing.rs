@@ -390,11 +390,10 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             health.record_response(self.node_id, now);
             health.latencies.set_beaten(self.node_id, false);
             drop(health);
-            if self.routing.is_racing {
-                self.routing.retry_at = now;
-            }
             if (self.routing.is_racing || !self.is_overdue(now)) && !is_planned_move {
                 self.close_standbys(|other| other.call.id == call_id);
+                // Its timeout may be that of a stall of the cluster, which has ended.
+                self.routing.retry_at = now;
             }
         }
     }
