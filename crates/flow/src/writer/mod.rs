@@ -130,6 +130,8 @@ pub struct Writer<Recipient, Proof> {
     duplicate_fraction: f64,
     random: Random,
     node_count: usize,
+    /// The result of [`Writer::get_wake_time`] after the last action.
+    wake_time: Option<Timestamp>,
     /// The node of the current call. Without one, the node that was last used.
     node_id: NodeId,
     actions: VecDeque<WriterAction>,
@@ -159,6 +161,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             duplicate_fraction: options.duplicate_fraction,
             random: Random::seed_from_u64(options.random_seed),
             node_count,
+            wake_time: None,
             actions: VecDeque::new(),
         };
         writer.open_call(now);
@@ -223,7 +226,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             }
         }
         if is_current {
-            self.machine.pacing.suggested_interval = self.limit_group_interval(group_interval);
+            let interval = self.limit_group_interval(group_interval);
+            self.machine.pacing.set_interval(interval);
             suggested_node.into_iter().for_each(|node_id| self.handle_suggested_node(node_id, now));
             newest.iter().for_each(|transmission| self.revoke_narrow_wins(transmission, now));
             if let Some(transmission) = oldest.filter(|_| has_progress) {
@@ -320,6 +324,9 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
 
     /// Runs the timers that have expired.
     pub fn advance(&mut self, now: Timestamp) {
+        if let Some(time) = self.wake_time.take_if(|time| *time <= now) {
+            self.machine.pacing.timer_delay = now - time;
+        }
         self.machine.handle_timeout(now);
         self.machine.withdraw_outdated_entries();
         self.leave_taken_stream();
@@ -336,6 +343,14 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         now: Timestamp,
         sealer: &mut impl Sealer,
     ) -> Option<WriterAction> {
+        let action = self.take_action(now, sealer);
+        if action.is_none() {
+            self.wake_time = self.get_wake_time().map(|time| time.max(now));
+        }
+        action
+    }
+
+    fn take_action(&mut self, now: Timestamp, sealer: &mut impl Sealer) -> Option<WriterAction> {
         self.send_hedges(now);
         if let Some(action) = self.actions.pop_front() {
             return Some(action);

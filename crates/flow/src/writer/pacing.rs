@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::ingress::MAX_SUGGESTED_INTERVAL;
 use crate::{Backoff, Timestamp};
 
 /// The least interval grows with the submissions in flight, which spreads the writer's window over a
@@ -13,6 +14,10 @@ const SUBMISSIONS_PER_INTERVAL_STEP: usize = 8;
 const MAX_BURST_COUNT: u32 = 8;
 /// A writer counts as busy for this long after an entry arrived while another was in flight.
 const BUSY_DURATION: Duration = Duration::from_secs(1);
+/// A timer that is later than this shows that the writer's own thread lacks CPU time, which no node sees...
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(25);
+/// ...and the group interval is then this many times the excess.
+const INTERVAL_PER_TIMER_DELAY: u32 = 4;
 /// Also the limit for a node's `retry_after_ms`.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(200);
 const REFUSAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(1), MAX_REFUSAL_DELAY);
@@ -21,6 +26,8 @@ pub(super) struct Pacing {
     min_group_interval: Duration,
     /// From the last response of the writer's node.
     pub suggested_interval: Duration,
+    /// How late the writer's last timer was.
+    pub timer_delay: Duration,
     next_group_time: Timestamp,
     /// When the writer may sign `MAX_BURST_COUNT` groups at once again.
     refill_time: Timestamp,
@@ -36,12 +43,19 @@ impl Pacing {
         Self {
             min_group_interval,
             suggested_interval: Duration::ZERO,
+            timer_delay: Duration::ZERO,
             next_group_time: now,
             refill_time: now,
             busy_end: now,
             resume_time: now,
             refusal_count: 0,
         }
+    }
+
+    pub fn set_interval(&mut self, suggested_interval: Duration) {
+        let own_interval =
+            INTERVAL_PER_TIMER_DELAY * self.timer_delay.saturating_sub(MAX_TIMER_DELAY);
+        self.suggested_interval = suggested_interval.max(own_interval.min(MAX_SUGGESTED_INTERVAL));
     }
 
     pub fn next_group_time(&self) -> Timestamp {

@@ -356,6 +356,23 @@ fn lone_writer_leaves_a_node_whose_latency_rises_gradually() {
 }
 
 #[test]
+fn writer_whose_timers_are_late_signs_longer_groups() {
+    let mut world = World::new(1);
+    world.behaviors = [Behavior::Grouping; 7];
+    world.run_load(100, 1, 1);
+    assert_eq!(world.clients[0].writer.get_group_interval(), 25 * STEP);
+    let mut longest_interval = Duration::ZERO;
+    world.now += 500 * STEP;
+    for _ in 0..10 {
+        world.run_load(1, 1, 1);
+        longest_interval = longest_interval.max(world.clients[0].writer.get_group_interval());
+    }
+    assert!(longest_interval > 100 * STEP, "{longest_interval:?}");
+    world.run_load(1000, 1, 1);
+    assert_eq!(world.clients[0].writer.get_group_interval(), 25 * STEP);
+}
+
+#[test]
 fn lying_nodes_attract_no_writer() {
     let mut world = World::new(1);
     world.behaviors = [Behavior::Lying; 7];
