@@ -32,8 +32,8 @@ the refusal. It uses final block times, because a faulty leader can commit stale
 
 Block times do not decrease within a run of the time index. So two headers that are at most 10 minutes apart stand for all between them, and a rebuild reads about 2,000 headers, by calculation.
 
-**My wrong guess** was that a jump of the clocks must expire keys, as it does in tests that age a ledger that way. Only one thing needs that: a member reuses a key for other bytes after the ledger was stopped for over a week, which 0.8.0 allowed.
-The writer now decides that alone. It reads the original anyway, and if the bytes differ and both its clock and the ledger's say 8 days, it signs with the size of those answers. Equal bytes stay a repeat.
+**My wrong guess** was that other bytes must be able to reuse a key after 8 calendar days, as in 0.8.0 and in tests that age a ledger by a jump of the clocks. I built that into the writer, outside the model, and a review
+[paid twice with it](bugs/bug-calendar-reuse-of-a-key-paid-twice.md). It is deleted: the manual only says that a key *may* be forgotten.
 
 ## Argument
 
@@ -41,17 +41,14 @@ Let the running time since a key's block be 8 days. Each counted difference is a
 or cancels an outage that is at least as long. So the true age is at least 8 days less the gains of the second kind and of the clocks' rate, and the promise of 7 days holds while those are under a day.
 With at most `f` faulty nodes, block times are accurate, so the faulty ones gain nothing. A node uses only its own committed headers, so a crash or a rebuild can only make it count less.
 
-A reuse is as safe as any absence. `f + 1` voters name the ignored position as the last use below the read size, and I3 checks the later positions.
-
 ## Checks
 
 [The model](../crates/model/src/key_expiry.rs) has six blocks, each after a normal interval, a jump either way, an outage, an outage that a backward jump hides, or a small step. A node scans, saves, deletes, crashes and rebuilds at any point.
-No key is absent early, each expires on time, and no restart needs a deleted run. Each of eight mutations breaks one of those. The model has one sample per block, so `the_running_time_continues_across_epochs_and_outages` compares the real sampling with the plain sum, over 3,000 blocks.
+No key is absent early, each expires on time, and no restart needs a deleted run. Each of eight mutations breaks one of those. The model has one node, no writer, no epochs and no losses. It also has one sample per block, so `the_running_time_continues_across_epochs_and_outages` compares the real sampling with the plain sum, over 3,000 blocks.
 
 ## Cost and limits
 
-- A ledger that was stopped keeps its keys for that much longer. Their number does not grow meanwhile.
-- A test can no longer make nodes delete keys by one jump of their clocks. It takes 1,152 steps of 10 minutes.
-- Most clocks that run through a week in an hour expire keys early. The earlier rule caught that by the client's clock. No rule can both catch it and serve a client whose clock is a week behind, because the two runs look the same to every node and to that client.
-- If wrong clocks dated a key 8 days back on a ledger without a later entry, *other* bytes can use it right after the correction. That ledger equals one that was stopped for 8 days.
-- While a future time is closed, all blocks have that time, and no key expires. Nothing in the ledger then measures time.
+- A ledger that was stopped keeps its keys for that much longer. Their number does not grow meanwhile, and other bytes under such a key are a conflict.
+- A test can no longer make nodes delete keys by one jump of their clocks. It takes 1,152 steps of 10 minutes. A review ran 10.6 days in such steps on real nodes, with jumps, kills, rebuilds and epochs, and no key expired early.
+- Most clocks that run through a week in an hour expire keys early. That is an assumption, and no impossibility: the headers could carry a monotonic time that the voters check, or keys could never expire.
+- While a future time is closed, all blocks have that time, and no key expires. Idle records could carry the true time, which was not built.

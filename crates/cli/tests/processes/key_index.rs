@@ -70,7 +70,6 @@ async fn a_key_that_slow_clocks_have_dated_commits_its_entry_once() {
     let get_position =
         async |payload| append_key(payload).await.parse_lines()[0]["position"].clone();
     assert_eq!(get_position("first").await, 0);
-    // By the ledger's time, the key is new.
     append_key("second").await.expect_exit_code(1);
 
     fs::write(&clock_file, "").unwrap();
@@ -79,9 +78,7 @@ async fn a_key_that_slow_clocks_have_dated_commits_its_entry_once() {
     cluster.invoke_as_auditor(&cutoff).with_variables(&variables).read_json().await;
     cluster.append_lines(0, "corrected").await;
     assert_eq!(get_position("first").await, 0);
-    // The ledger equals one that was stopped for 30 days, after which other bytes may use the key.
-    assert_eq!(get_position("second").await, 2);
-    append_key("first").await.expect_exit_code(1);
+    append_key("second").await.expect_exit_code(1);
 }
 
 /// A file at the index's path holds each node in the state that follows a wipe, until the rebuild ends.

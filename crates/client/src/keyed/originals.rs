@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use super::shared::SharedQueue;
-use crate::{Client, CommittedEntry, Error, TimeRange};
+use crate::{Client, CommittedEntry, Error};
 
 /// The entries that one request names. They fit into a frame.
 const MAX_READ_ENTRIES: usize = 160;
@@ -19,8 +19,6 @@ const MAX_READ_ENTRIES: usize = 160;
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// I7: no key expires sooner.
 const PROMISED_RETENTION: Duration = Duration::from_hours(7 * 24);
-/// I7: from this age on, other bytes may use a key again.
-const MIN_REUSE_AGE: Duration = Duration::from_hours(8 * 24);
 
 /// Performs a `KeyAction::ReadOriginals`. Each read takes one of `permits`.
 pub(super) async fn read_originals(
@@ -101,25 +99,12 @@ async fn read_page(queue: &SharedQueue, uses: &[KeyUse]) -> usize {
     let check_key =
         |(entry, it): (Option<_>, &KeyUse)| entry.filter(|entry| has_key(entry, it.digest));
     let entries = Vec::from_iter(entries.into_iter().zip(uses).map(check_key));
-    let clock_times = read_clock_times(&queue.client);
-    let has_age = |entry: &CommittedEntry, time: SystemTime, age| {
-        entry.certificate().get_time().is_some_and(|it| SystemTime::from(it) + age <= time)
-    };
-    let last_reused =
-        entries.iter().zip(uses).rev().find_map(|(entry, KeyUse { request_id, .. })| {
-            let entry = entry.as_ref().filter(|it| has_age(it, clock_times[0], MIN_REUSE_AGE))?;
-            let is_reused =
-                queue.record_progress(|it| it.has_other_bytes(*request_id, &entry.payload))?;
-            is_reused.then_some(entry.position.0)
-        });
-    let expired_size = match last_reused {
-        Some(position) => find_expired_size(&queue.client, clock_times[0], position + 1).await,
-        None => 0,
-    };
-    let get_age = |entry: &CommittedEntry| match entry.position.0 < expired_size {
-        true => OriginalAge::Expired,
-        false if has_age(entry, clock_times[1], PROMISED_RETENTION) => OriginalAge::Old,
-        false => OriginalAge::Recent,
+    let latest_time = read_latest_time(&queue.client);
+    let get_age = |entry: &CommittedEntry| match entry.certificate().get_time() {
+        Some(time) if SystemTime::from(time) + PROMISED_RETENTION <= latest_time => {
+            OriginalAge::Old
+        }
+        _ => OriginalAge::Recent,
     };
     let count = entries.len();
     queue.update_queue(&mut || error.clone(), |queue| {
@@ -133,18 +118,8 @@ async fn read_page(queue: &SharedQueue, uses: &[KeyUse]) -> usize {
     count
 }
 
-/// The client's time and the ledger's, in ascending order. Either may be wrong.
-fn read_clock_times(client: &Client) -> [SystemTime; 2] {
+/// The later of the client's time and the ledger's. Either may be wrong.
+fn read_latest_time(client: &Client) -> SystemTime {
     let ledger_time = client.get_trusted_checkpoint().certificate.and_then(|it| it.get_time());
-    let mut times = [SystemTime::now(), ledger_time.map_or(SystemTime::UNIX_EPOCH, Into::into)];
-    times.sort();
-    times
-}
-
-/// The longest prefix of the first `size` leaves whose block times all precede `time` by [`MIN_REUSE_AGE`], or 0 if
-/// the nodes do not tell. An entry that wrong clocks have dated before an earlier one so counts as long as that.
-async fn find_expired_size(client: &Client, time: SystemTime, size: u64) -> u64 {
-    let times = TimeRange { since: Some(time - MIN_REUSE_AGE), until: None };
-    let ranges = Box::pin(client.search_positions(times, Some(size))).await;
-    ranges.map_or(0, |ranges| ranges.first().map_or(size, |range| range.start))
+    SystemTime::now().max(ledger_time.map_or(SystemTime::UNIX_EPOCH, Into::into))
 }

@@ -54,8 +54,6 @@ pub enum OriginalAge {
     Recent,
     /// The key may have expired on other nodes, and have a later use.
     Old,
-    /// Other bytes may use the key again. Equal bytes are still a repeat.
-    Expired,
 }
 
 pub enum KeyAction {
@@ -108,8 +106,6 @@ struct Request<Recipient> {
     conflict_count: u32,
     /// Of a verified entry with the key and other bytes.
     conflicting_position: Option<Position>,
-    /// Of such an entry that is [`OriginalAge::Expired`].
-    expired_position: Option<Position>,
     /// Whether a verified entry has the key and the request's bytes.
     is_key_used: bool,
 }
@@ -227,7 +223,6 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
             signed_size: 0,
             conflict_count: 0,
             conflicting_position: None,
-            expired_position: None,
             is_key_used: false,
         };
         self.requests.insert(self.request_count, request);
@@ -293,10 +288,7 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
         let Some(request) = self.requests.get_mut(&request_id) else { return };
         let Stage::Reading { is_confirmed } = request.stage else { return };
         let is_equal = entry.payload == request.stored;
-        let outcome = if !is_equal && age == OriginalAge::Expired {
-            (request.stage, request.expired_position) = (Stage::LookingUp, Some(entry.position));
-            return self.rounds.unconfirmed.push(request_id);
-        } else if is_equal && age != OriginalAge::Recent && !is_confirmed {
+        let outcome = if is_equal && age == OriginalAge::Old && !is_confirmed {
             // The nodes that have answered may lack a later use with the same bytes.
             (request.stage, request.is_key_used) = (Stage::LookingUp, true);
             return self.rounds.unconfirmed.push(request_id);
@@ -311,11 +303,6 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
             return self.rounds.unconfirmed.push(request_id);
         };
         self.end_request(request_id, outcome);
-    }
-
-    /// Whether the request has other bytes than `stored`.
-    pub fn has_other_bytes(&self, request_id: u64, stored: &[u8]) -> bool {
-        self.requests.get(&request_id).is_some_and(|it| it.stored != stored)
     }
 
     /// Whether the request still waits for the entry of its [`KeyUse`].

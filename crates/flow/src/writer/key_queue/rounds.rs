@@ -243,8 +243,7 @@ impl<Recipient, Proof: Clone> KeyQueue<Recipient, Proof> {
         for (key_index, slot) in (0..).zip(&mut round.request_ids) {
             let Some(request_id) = *slot else { continue };
             let request = self.requests.get_mut(&request_id);
-            let expired_position = request.as_ref().and_then(|it| it.expired_position);
-            let verdict = tally.find_verdict_after(key_index, expired_position);
+            let verdict = tally.find_verdict(key_index);
             round.has_unexplained_refusal &= !matches!(verdict, Some(KeyVerdict::Used { .. }));
             slot.take_if(|_| verdict.is_some() || request.is_none());
             let (Some(request), Some(verdict)) = (request, verdict) else { continue };

@@ -98,23 +98,6 @@ impl KeyTally {
         }
     }
 
-    /// Like [`KeyTally::find_verdict`], and counts the key as absent if its last use is at `expired_position`.
-    pub(super) fn find_verdict_after(
-        &self,
-        key_index: u32,
-        expired_position: Option<Position>,
-    ) -> Option<KeyVerdict> {
-        let max_faulty = self.committee.quorums().max_faulty;
-        match self.find_verdict(key_index)? {
-            KeyVerdict::Used { position } if Some(position) == expired_position => {
-                let (_, answer) =
-                    self.iter_answers_with(key_index, expired_position).nth(max_faulty)?;
-                Some(KeyVerdict::Absent { read_size: answer.size })
-            }
-            verdict => Some(verdict),
-        }
-    }
-
     pub fn is_used(&self, key_index: u32) -> bool {
         matches!(self.find_verdict(key_index), Some(KeyVerdict::Used { .. }))
     }

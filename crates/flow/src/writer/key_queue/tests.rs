@@ -272,31 +272,13 @@ fn an_expired_submission_is_signed_again_only_at_a_confirmed_size() {
 /// Three nodes lack the key's second use, which has the bytes of the first.
 #[test]
 fn the_repeat_of_an_old_entry_needs_a_confirmed_size() {
-    for age in [OriginalAge::Old, OriginalAge::Expired] {
-        let mut harness = Harness::new();
-        harness.push_keys([0]);
-        harness.answer_unanimously(LookupKind::Minimal, 50, Some(3));
-        harness.supply_aged_original(harness.encode_entry(0), age);
-        harness.answer_unanimously(LookupKind::Confirmed, 60, Some(55));
-        harness.supply_aged_original(harness.encode_entry(0), age);
-        assert_eq!(harness.outcomes.remove(0).1.unwrap().entry.position, Position(55));
-    }
-}
-
-#[test]
-fn other_bytes_ignore_only_the_expired_use_of_their_key() {
     let mut harness = Harness::new();
     harness.push_keys([0]);
     harness.answer_unanimously(LookupKind::Minimal, 50, Some(3));
-    harness.supply_aged_original("other".into(), OriginalAge::Expired);
-    harness
-        .answer_lookup(LookupKind::Confirmed, &[900, 60, 800].map(|it| build_answer(it, Some(3))));
-    assert_eq!(harness.get_read_size(), 60);
-    harness.withdraw_entries(WithdrawalCause::KeyConflict);
-    harness.answer_unanimously(LookupKind::Minimal, 70, Some(65));
-    harness.supply_original("third".into());
-    harness.answer_unanimously(LookupKind::Confirmed, 70, Some(65));
-    assert_eq!(harness.take_error(), KeyError::KeyConflict { position: Position(65) });
+    harness.supply_aged_original(harness.encode_entry(0), OriginalAge::Old);
+    harness.answer_unanimously(LookupKind::Confirmed, 60, Some(55));
+    harness.supply_aged_original(harness.encode_entry(0), OriginalAge::Old);
+    assert_eq!(harness.outcomes.remove(0).1.unwrap().entry.position, Position(55));
 }
 
 /// The committed keys of the queue's member. Each step takes one round trip.
