@@ -53,9 +53,9 @@ The first rule left a wrong answer: for 2 s plus the lag of the client's clock, 
 | **The quorum states its clocks, and a nonce replaces the quorum** | Chosen. A busy client still needs no request |
 
 I had taken some interval for unavoidable, because an epoch can end while a confirmation is in transit. That does not matter if the confirmation starts after the answers. The interval comes from reusing it, so it is a lease, and
-a lease is safe if its grantor waits. `submit` now does. A fault within those 4 s is one from before the change, as far as anyone has been told.
+a lease is safe if its grantor waits. `submit` now does, and first [waits for the previous voters](bugs/bug-lagging-voter-confirmed-an-ended-epoch.md), which my first version missed. A fault within those 4 s is one from before the change, as far as anyone has been told.
 
 **Inboxes still need a running quorum.** Take a client that reaches `f + 1` nodes and sees no commit. In one run they are honest, and the others are down. In another the epoch has ended, and they are retired or faulty, and omit an entry.
-The client sees the same. Only a proof that a page is complete tells them apart, such as a counter per recipient under each header. That changes execution, snapshots and every verifier, and shows each recipient's traffic to whoever can read those proofs. It was not built.
+The client sees the same. Only a proof that a page is complete tells them apart, such as a counter per recipient under each header. That changes execution, snapshots and every verifier. It was not built, so this stays a known issue.
 
 `status` needs no lease. It asks every node, and follows any that shows a later epoch. If it reaches only faulty ones, its summary names the others as unreachable, and never says that no action is needed.

@@ -15,7 +15,7 @@ A list of 0.8.0 or earlier is the same case without an editor. Its middle lines 
 
 A faulty leader collects a quorum's votes, gives the certificate to the client alone, and stops. An outage follows. The honest voters have at most `quorum - 1` votes for that block, so they cannot form the certificate again, and the next one
 is dated after the outage. A fetched receipt needs some certificate, so no design gives it the original's time. Wiping the nodes that had the certificate leaves the same state. That case alone could be closed, by copying certificates with the blocks,
-but a reader could still not rely on the time. The receipt's claim stays true: the entry was recorded by then.
+so it stays a known issue. The receipt's claim stays true: the entry was recorded by then.
 
 ## A block that commits after an outage keeps its time
 

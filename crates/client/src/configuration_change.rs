@@ -1,12 +1,15 @@
 //! Submits a configuration change, and confirms that its epoch has taken over.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::select_ok;
+use futures::stream::FuturesUnordered;
 use nuvale_api::proto;
 use nuvale_types::encoding::encode;
-use nuvale_types::{ConfigurationChange, ConfigurationRecord, Epoch};
+use nuvale_types::{Committee, ConfigurationChange, ConfigurationRecord, Epoch, NodeId};
 use tokio::time::{Instant, sleep};
 
 use crate::client::Node;
@@ -20,7 +23,7 @@ const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(20);
 impl Client {
     /// Operators only. Submits the record, and waits for the proof of its epoch (C3) and for a commit in
     /// that epoch, after which the removed nodes may stop (C9). After a change that raises `max_faulty` or retires a
-    /// voter's host key, it waits 4 s more, until no client relies on the previous epoch (C13). Returns [`Error::Refused`] if another
+    /// voter's host key, it waits for the previous voters and 4 s more, until no client relies on the previous epoch (C13). Returns [`Error::Refused`] if another
     /// record started that epoch, [`Error::UnsafeChange`] if the new voting nodes could not commit (C8)
     /// or too few would hold the history (J5), and
     /// [`Error::UnconfirmedChange`] if no such commit is seen.
@@ -41,8 +44,7 @@ impl Client {
         match self.commit_record(record, min_history_copies).await {
             Ok(()) => {
                 self.wait_for_first_commit(record).await?;
-                self.wait_for_epoch_leases(change).await;
-                Ok(())
+                self.wait_for_epoch_leases(change).await
             }
             // The refusal may be of the key, and so the result of the commit.
             Err(Error::Refused { .. })
@@ -112,17 +114,42 @@ impl Client {
     }
 
     /// C13: until then, a client that has missed `change` may believe `max_faulty + 1` voters of the previous epoch.
-    async fn wait_for_epoch_leases(&self, change: &ConfigurationChange) {
-        let (epochs, next) = (self.cluster().get_epochs(), &change.configuration);
-        let previous = epochs.get_committee(Epoch(change.epoch.0.saturating_sub(1)));
-        let keeps_fault_bound = previous.map(|it| it.configuration()).is_ok_and(|previous| {
-            let mut host_keys = previous.nodes.iter().map(|voter| voter.host_key);
-            previous.max_faulty >= next.max_faulty
-                && host_keys.all(|key| next.nodes.iter().any(|voter| voter.host_key == key))
-        });
-        if !keeps_fault_bound {
-            sleep(MAX_EPOCH_LEASE_DURATION).await;
+    async fn wait_for_epoch_leases(&self, change: &ConfigurationChange) -> Result<(), Error> {
+        let (epochs, epoch, next) =
+            (self.cluster().get_epochs(), change.epoch, &change.configuration);
+        // C12: a skipped epoch has the voters of the last known one before it.
+        let mut earlier = epochs.iter_committees().filter(|it| it.epoch() < epoch);
+        let Some(previous) = earlier.next_back() else { return Ok(()) };
+        let voters = &previous.configuration().nodes;
+        let retained =
+            next.nodes.iter().filter(|it| voters.iter().any(|old| old.host_key == it.host_key));
+        let mut lagging_ids = BTreeSet::from_iter(retained.map(|voter| voter.id));
+        let untrusted_count = usize::from(next.max_faulty) + voters.len() - lagging_ids.len();
+        if untrusted_count <= previous.quorums().max_faulty {
+            return Ok(());
         }
+        // Otherwise the untrusted voters are a quorum by themselves, and no report helps.
+        if let Some(max_lagging_count) = previous.quorums().quorum.checked_sub(untrusted_count + 1)
+        {
+            let check_epoch = |node: Node| async move {
+                let reported_epoch = node.get_status(Default::default()).await?.epoch;
+                let error = || NodeError::Unavailable(format!("it is in epoch {reported_epoch}"));
+                (reported_epoch >= epoch).then_some(()).ok_or_else(error)
+            };
+            let ask_node =
+                |&id| async move { self.retry_on_node(id, check_epoch).await.map(|()| id) };
+            let mut requests: FuturesUnordered<_> = lagging_ids.iter().map(ask_node).collect();
+            while lagging_ids.len() > max_lagging_count {
+                match requests.next().await {
+                    Some(Ok(node_id)) => drop(lagging_ids.remove(&node_id)),
+                    Some(Err(error @ Error::Fork(_))) => return Err(error),
+                    Some(Err(_)) => {}
+                    None => return Err(build_lag_error(epoch, previous, &lagging_ids)),
+                }
+            }
+        }
+        sleep(MAX_EPOCH_LEASE_DURATION).await;
+        Ok(())
     }
 
     /// C9: a certificate of the epoch shows that a quorum of its voters has logged the previous one.
@@ -140,6 +167,16 @@ impl Client {
             ))),
         }
     }
+}
+
+fn build_lag_error(epoch: Epoch, previous: &Committee, node_ids: &BTreeSet<NodeId>) -> Error {
+    let names = Vec::from_iter(node_ids.iter().map(|node_id| format!("node {node_id}"))).join(", ");
+    Error::UnconfirmedChange(format!(
+        "it has committed, but epoch {epoch} was not reported by {names}. While such a node runs without \
+         catching up, a client that has missed the change tolerates only {} faulty nodes, retired host \
+         keys included; reconnect it and submit the change again, or keep it stopped until it can catch up",
+        previous.quorums().max_faulty
+    ))
 }
 
 impl Node {

@@ -21,6 +21,7 @@
 //! [`history_close_state`] has the model of the close state in a copied history (J4).
 //! [`format_activation`] has the model of the nodes that must support a format version (C11).
 //! [`epoch_spans`] has the model of the epochs that a verifier skips (C12).
+//! [`epoch_leases`] has the model of a client that has missed an epoch's end (C13).
 //! [`log_split`] has the model of a split at a signed loss (J7).
 //! [`key_conflicts`] has the model of conflicts by idempotency key (I1 to I3), and [`skip_lists`] that of their check (I4).
 //! [`key_expiry`] has the model of the retention period (I7).
@@ -28,6 +29,7 @@
 pub mod close_signatures;
 pub mod counter_slots;
 pub mod cutoff_proofs;
+pub mod epoch_leases;
 pub mod epoch_spans;
 pub mod format_activation;
 pub mod history_close_state;

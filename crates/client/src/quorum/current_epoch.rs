@@ -154,7 +154,7 @@ impl Answer {
 }
 
 impl Node {
-    /// Afterward the client knows an epoch of which a quorum has voted since the call.
+    /// Succeeds only if a quorum of the newest known epoch has voted since the call.
     async fn commit_nonce(mut self) -> Result<(), NodeError> {
         let nonce = Digest(rand::random());
         let request =
@@ -166,6 +166,8 @@ impl Node {
         let proof = decode::<CommitProof>(&encoded).ok().filter(|it| it.covers_nonce(nonce));
         let proof =
             proof.ok_or_else(|| NodeError::from_violation("commit_proof lacks the nonce"))?;
-        self.verify_certificate(&encode(&proof.certificate)).await.map(drop)
+        let epoch = self.verify_certificate(&encode(&proof.certificate)).await?.header.epoch;
+        let error = || NodeError::Unavailable(format!("its commit is of the ended epoch {epoch}"));
+        (epoch == self.client.cluster().get_newest_epoch()).then_some(()).ok_or_else(error)
     }
 }

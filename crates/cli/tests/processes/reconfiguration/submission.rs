@@ -36,8 +36,12 @@ async fn an_epoch_that_lost_its_quorum_after_the_checks_commits_once_a_voter_ret
     };
     assert_eq!(append(&cluster, "2s").run().await.expect_exit_code(3).stdout, "");
     cluster.start_node(NodeId(4)).unwrap();
-    cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
     let receipts = append(&cluster, "60s").read_json().await;
+    // C13: node 3, the retired key and one faulty node are a quorum of the previous epoch.
+    let submit = cluster.invoke_as_operator("configuration submit --timeout 2s change.json");
+    submit.run().await.expect_exit_code(3);
+    cluster.start_node(NodeId(3)).unwrap();
+    cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
     assert_eq!(get_numbers(&receipts, "position"), [2]);
     cluster.verify_from_genesis(&receipts).await;
 }

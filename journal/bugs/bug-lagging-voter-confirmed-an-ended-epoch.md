@@ -1,0 +1,14 @@
+# A lagging voter helped two faulty ones confirm an ended epoch
+
+**Found by:** an independent review of the lease on an epoch, on real processes.
+
+**How it showed:** Four voters grew to seven while one was cut off. After `submit` had returned, two others turned faulty. With the cut-off node they were a quorum of the ended epoch, and followers on their side skipped a payment.
+
+**Cause:** The argument assumed that an honest voter knows of its epoch's end, and `submit` waited only for the new voters.
+
+**Fix:** `submit` waits until every quorum of the ended epoch has an honest voter that knows, and otherwise exits 3. No client can detect the case, because such a quorum can also sign certificates.
+The same review found that a committed nonce counted in any known epoch. It now needs the newest, which has no test.
+
+**Cost:** A committed change can exit 3 while nodes are down. It takes all four voters to grow from 4 to 7, all three others to replace one of 4, and all but one of the others to replace one of 7.
+
+**Tests:** `submit_confirms_no_change_while_lagging_voters_could_confirm_the_previous_epoch`, and [a model](../../crates/model/src/epoch_leases.rs) with six mutations.
