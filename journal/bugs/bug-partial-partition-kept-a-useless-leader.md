@@ -8,6 +8,9 @@
 
 **Fix.** A node that is connected to no quorum judges by the limit alone.
 
+The same review then found a variant: every node was connected to five, but one of those had a hung enclave, so only the two that reached all got a quorum's responses. A node with a disconnected voter now also judges by the limit alone
+once another voter has timed out. Faulty nodes gain nothing by that, since they could as well respond to the probes.
+
 **Cost.** Such a node again sends a timeout during a partition. A view still ends only on a quorum's.
 
-**Tests.** `a_node_without_connections_to_a_quorum_judges_by_the_limit_alone`, and `a_connected_standby_node_is_no_part_of_a_quorum`, whose assertion I had changed to fit the regression.
+**Tests.** `a_node_with_a_disconnected_voter_needs_no_responses_once_another_has_timed_out`, `a_node_without_connections_to_a_quorum_judges_by_the_limit_alone`, and `a_connected_standby_node_is_no_part_of_a_quorum`, whose assertion I had changed to fit the regression.

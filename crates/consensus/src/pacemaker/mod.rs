@@ -412,11 +412,8 @@ impl Pacemaker {
     fn judge_wait(&mut self, wait: Wait, environment: &mut Environment) {
         let Wait { fault, since, delay, limit } = wait;
         let quorum_delay = self.responses.find_quorum_delay(since, &self.config, environment.now());
-        // Without connections to a quorum no measurement is possible, and another leader may still reach one.
-        let quorum_delay = match self.is_quorum_connected(&environment.peers) {
-            true => quorum_delay,
-            false => Some(Duration::ZERO),
-        };
+        let quorum_delay = quorum_delay
+            .or_else(|| self.may_miss_responses(&environment.peers).then_some(Duration::ZERO));
         let Some(quorum_delay) = quorum_delay.filter(|_| delay >= limit) else { return };
         self.watchdog.reset_slow_time(fault);
         if delay >= fault.count_allowed_responses() * quorum_delay {
@@ -426,9 +423,13 @@ impl Pacemaker {
         }
     }
 
-    fn is_quorum_connected(&self, peers: &ConnectedPeers) -> bool {
+    /// Whether a quorum may be responding to another node, which could then lead, although none responds to this one.
+    fn may_miss_responses(&self, peers: &ConnectedPeers) -> bool {
         let voters = peers.iter().filter(|peer| self.config.committee.get_voter(*peer).is_ok());
-        voters.count() + 1 >= self.config.quorums().quorum
+        let (connected_count, quorums) = (voters.count() + 1, self.config.quorums());
+        connected_count < quorums.quorum
+            || connected_count < quorums.node_count
+                && self.timeouts.find_view_with_timeouts(1, self.view).is_some()
     }
 
     fn accuse_leader(&mut self, reason: Arguments, environment: &mut Environment) {

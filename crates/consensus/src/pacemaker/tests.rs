@@ -325,6 +325,23 @@ fn a_node_without_connections_to_a_quorum_judges_by_the_limit_alone() {
     assert_eq!(follower.measure_timeout_ms(), Some(100));
 }
 
+/// Node 1 reaches all voters, and the enclave of node 4 hangs.
+#[test]
+fn a_node_with_a_disconnected_voter_needs_no_responses_once_another_has_timed_out() {
+    for is_connected in [true, false] {
+        let response_delays_ms = [Some(0), Some(0), Some(0), None, None, None];
+        let mut follower = Follower { response_delays_ms, ..Follower::new() };
+        (5..7)
+            .for_each(|peer| follower.environment.peers.set_connected(NodeId(peer), is_connected));
+        follower.enter_view(2);
+        assert_eq!(follower.measure_timeout_ms(), None);
+        let (committee, peer) = (build_config(NODE_ID).committee, NodeId(1));
+        let timeout = Timeout::sign(&committee, peer, View(2), &derive_host_key(peer));
+        follower.pacemaker.handle_timeouts(peer, &[timeout], &mut follower.environment).unwrap();
+        assert_eq!(follower.measure_timeout_ms().is_some(), !is_connected);
+    }
+}
+
 #[test]
 fn a_node_responds_once_the_writes_before_the_probe_are_durable_and_it_may_join() {
     let Follower { mut pacemaker, chain, mut environment, .. } = Follower::new();
