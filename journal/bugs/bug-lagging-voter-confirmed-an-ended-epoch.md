@@ -7,8 +7,10 @@
 **Cause:** The argument assumed that an honest voter knows of its epoch's end, and `submit` waited only for the new voters.
 
 **Fix:** `submit` waits until every quorum of the ended epoch has an honest voter that knows, and otherwise exits 3. No client can detect the case, because such a quorum can also sign certificates.
-The same review found that a committed nonce counted in any known epoch. It now needs the newest, which has no test.
+A second review found that this covered only the previous epoch, so two replacements in turn passed where one change with both would have waited. The count now applies to every earlier epoch.
+The first review also found that a committed nonce counted in any known epoch. It now needs the newest, which has no test.
 
-**Cost:** A committed change can exit 3 while nodes are down. It takes all four voters to grow from 4 to 7, all three others to replace one of 4, and all but one of the others to replace one of 7.
+**Cost:** A committed change can exit 3 while nodes are down. It takes all four voters to grow from 4 to 7, all three others to replace one of 4, and all but one of the others to replace one of 7, or all of them after an earlier replacement.
+With four voters, a faulty one that withholds its report makes each replacement exit 3.
 
-**Tests:** `submit_confirms_no_change_while_lagging_voters_could_confirm_the_previous_epoch`, and [a model](../../crates/model/src/epoch_leases.rs) with six mutations.
+**Tests:** `a_second_replacement_needs_every_retained_voter_of_the_epoch_before_the_first`, `submit_confirms_no_change_while_lagging_voters_could_confirm_the_previous_epoch`, and [a model](../../crates/model/src/epoch_leases.rs) with six mutations.

@@ -9,7 +9,9 @@ use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use nuvale_api::proto;
 use nuvale_types::encoding::encode;
-use nuvale_types::{Committee, ConfigurationChange, ConfigurationRecord, Epoch, NodeId};
+use nuvale_types::{
+    Committee, Configuration, ConfigurationChange, ConfigurationRecord, Epoch, NodeId,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::client::Node;
@@ -118,34 +120,34 @@ impl Client {
         let (epochs, epoch, next) =
             (self.cluster().get_epochs(), change.epoch, &change.configuration);
         // C12: a skipped epoch has the voters of the last known one before it.
-        let mut earlier = epochs.iter_committees().filter(|it| it.epoch() < epoch);
-        let Some(previous) = earlier.next_back() else { return Ok(()) };
-        let voters = &previous.configuration().nodes;
-        let retained =
-            next.nodes.iter().filter(|it| voters.iter().any(|old| old.host_key == it.host_key));
-        let mut lagging_ids = BTreeSet::from_iter(retained.map(|voter| voter.id));
-        let untrusted_count = usize::from(next.max_faulty) + voters.len() - lagging_ids.len();
-        if untrusted_count <= previous.quorums().max_faulty {
+        let earlier = Vec::from_iter(
+            epochs
+                .iter_committees()
+                .map(AsRef::as_ref)
+                .filter(|it: &&Committee| it.epoch() < epoch),
+        );
+        let Some(mut requirements) = list_report_requirements(&earlier, next) else {
             return Ok(());
-        }
-        // Otherwise the untrusted voters are a quorum by themselves, and no report helps.
-        if let Some(max_lagging_count) = previous.quorums().quorum.checked_sub(untrusted_count + 1)
+        };
+        let check_epoch = |node: Node| async move {
+            let reported_epoch = node.get_status(Default::default()).await?.epoch;
+            let error = || NodeError::Unavailable(format!("it is in epoch {reported_epoch}"));
+            (reported_epoch >= epoch).then_some(()).ok_or_else(error)
+        };
+        let ask_node = |id| async move { self.retry_on_node(id, check_epoch).await.map(|()| id) };
+        let node_ids =
+            BTreeSet::from_iter(requirements.iter().flat_map(|it| it.lagging_ids.clone()));
+        let mut requests: FuturesUnordered<_> = node_ids.into_iter().map(ask_node).collect();
+        while let Some(index) =
+            requirements.iter().position(|it| it.lagging_ids.len() > it.max_lagging_count)
         {
-            let check_epoch = |node: Node| async move {
-                let reported_epoch = node.get_status(Default::default()).await?.epoch;
-                let error = || NodeError::Unavailable(format!("it is in epoch {reported_epoch}"));
-                (reported_epoch >= epoch).then_some(()).ok_or_else(error)
-            };
-            let ask_node =
-                |&id| async move { self.retry_on_node(id, check_epoch).await.map(|()| id) };
-            let mut requests: FuturesUnordered<_> = lagging_ids.iter().map(ask_node).collect();
-            while lagging_ids.len() > max_lagging_count {
-                match requests.next().await {
-                    Some(Ok(node_id)) => drop(lagging_ids.remove(&node_id)),
-                    Some(Err(error @ Error::Fork(_))) => return Err(error),
-                    Some(Err(_)) => {}
-                    None => return Err(build_lag_error(epoch, previous, &lagging_ids)),
+            match requests.next().await {
+                Some(Ok(node_id)) => {
+                    requirements.iter_mut().for_each(|it| _ = it.lagging_ids.remove(&node_id))
                 }
+                Some(Err(error @ Error::Fork(_))) => return Err(error),
+                Some(Err(_)) => {}
+                None => return Err(build_lag_error(epoch, &requirements[index])),
             }
         }
         sleep(MAX_EPOCH_LEASE_DURATION).await;
@@ -169,13 +171,54 @@ impl Client {
     }
 }
 
-fn build_lag_error(epoch: Epoch, previous: &Committee, node_ids: &BTreeSet<NodeId>) -> Error {
+/// Which voters of an ended epoch must report the new one, so that each of its quorums has an honest one of those.
+#[derive(Debug, PartialEq, Eq)]
+struct ReportRequirement {
+    /// The retained voters that have not reported.
+    lagging_ids: BTreeSet<NodeId>,
+    max_lagging_count: usize,
+    /// Of the ended epoch.
+    max_faulty: usize,
+}
+
+/// One for each of the `earlier` epochs whose bound on faults `next` exceeds, since a client may have missed several
+/// changes. Returns `None` if `next` keeps the bound of the last one.
+fn list_report_requirements(
+    earlier: &[&Committee],
+    next: &Configuration,
+) -> Option<Vec<ReportRequirement>> {
+    // The inner `None` means that the untrusted voters are a quorum by themselves, so no report helps.
+    let find_requirement = |ended: &&Committee| {
+        let (voters, quorums) = (&ended.configuration().nodes, ended.quorums());
+        let retained =
+            next.nodes.iter().filter(|it| voters.iter().any(|old| old.host_key == it.host_key));
+        let lagging_ids = BTreeSet::from_iter(retained.map(|voter| voter.id));
+        let untrusted_count = usize::from(next.max_faulty) + voters.len() - lagging_ids.len();
+        let (max_count, max_faulty) =
+            (quorums.quorum.checked_sub(untrusted_count + 1), quorums.max_faulty);
+        (untrusted_count > max_faulty).then(|| {
+            max_count.map(|max_lagging_count| ReportRequirement {
+                lagging_ids,
+                max_lagging_count,
+                max_faulty,
+            })
+        })
+    };
+    find_requirement(earlier.last()?)?;
+    let mut requirements =
+        Vec::from_iter(earlier.iter().rev().filter_map(find_requirement).flatten());
+    requirements.dedup();
+    Some(requirements)
+}
+
+fn build_lag_error(epoch: Epoch, requirement: &ReportRequirement) -> Error {
+    let node_ids = &requirement.lagging_ids;
     let names = Vec::from_iter(node_ids.iter().map(|node_id| format!("node {node_id}"))).join(", ");
     Error::UnconfirmedChange(format!(
         "it has committed, but epoch {epoch} was not reported by {names}. While such a node runs without \
          catching up, a client that has missed the change tolerates only {} faulty nodes, retired host \
          keys included; reconnect it and submit the change again, or keep it stopped until it can catch up",
-        previous.quorums().max_faulty
+        requirement.max_faulty
     ))
 }
 
@@ -213,5 +256,34 @@ impl Node {
         }
         submission?;
         Err(NodeError::Unavailable("the configuration record is not committed".into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_types::fixtures::{build_configuration, build_node_identity};
+
+    use super::*;
+
+    /// Seven voters, of which those below `first_id` have been replaced.
+    fn build_voters(first_id: u16) -> Committee {
+        let nodes = (first_id..first_id + 7).map(|id| build_node_identity(NodeId(id))).collect();
+        Committee::from_genesis(Configuration { nodes, ..build_configuration(7, 1) }).unwrap()
+    }
+
+    #[test]
+    fn a_second_replacement_needs_every_retained_voter_of_the_epoch_before_the_first() {
+        let [first, second, third] = [0, 1, 2].map(build_voters);
+        let build_requirement = |ids: std::ops::Range<u16>, max_lagging_count| ReportRequirement {
+            lagging_ids: ids.map(NodeId).collect(),
+            max_lagging_count,
+            max_faulty: 2,
+        };
+        let requirements = list_report_requirements(&[&first, &second], third.configuration());
+        assert_eq!(requirements.unwrap(), [build_requirement(2..8, 1), build_requirement(2..7, 0)]);
+        assert_eq!(
+            list_report_requirements(&[&first, &second, &third], third.configuration()),
+            None
+        );
     }
 }
