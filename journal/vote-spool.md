@@ -30,6 +30,8 @@ A vote is lost if its only recipient crashes before the write ends. No design av
 
 The pause of 20 ms between writes is a choice, and that argument does not cover it. Without it, the spool would flush about as often as the counter, on the disk that each vote waits for.
 
+A node that is far behind spools no vote, which that argument does not cover either.
+
 Proposals, echoes, reports and view starts are not spooled, because P5 concerns votes. A flood of over 8 MiB of votes in 3 s shortens the retention.
 
 ## Cost

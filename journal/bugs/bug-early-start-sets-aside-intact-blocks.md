@@ -19,8 +19,5 @@ A false report only ends that wait, as before. Excluding each such peer from the
 
 **What remains.** If running peers lack the block, the node moves its later blocks and joins, because they may need its vote. `a_node_whose_running_peers_lack_a_damaged_block_keeps_the_later_blocks` is expected to fail.
 
-A design that moves nothing was examined and not built: the node joins, and the part with the gap stays in its history. The transfer of history, and with it the split at a loss that is signed later, do not run
-while a part has a gap, and `recovery export` refuses such a log. If every log had the gap, operators could then neither sign the loss nor plan a recovery. All three would have to change together.
-
 **Tests.** `nodes_that_start_before_a_quorum_keep_the_blocks_after_a_damaged_one`, `a_quorum_that_lacks_a_damaged_block_keeps_the_later_blocks`, and for the timeout `a_node_stops_waiting_for_a_block_that_a_quorum_lacks`.
 The last one asserted the move in a whole quorum, and now has running peers.

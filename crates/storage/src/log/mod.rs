@@ -5,7 +5,6 @@ mod catalog;
 mod end_file;
 mod erasure;
 mod file_scan;
-mod insertion;
 mod open_segments;
 mod overlap;
 mod preallocator;
@@ -18,7 +17,7 @@ mod write_priority;
 mod writer;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
@@ -44,7 +43,6 @@ use crate::{DiskSpace, StorageError};
 
 /// How long a read waits for committed bytes to reach this node's disk.
 const DURABILITY_TIMEOUT: Duration = Duration::from_secs(2);
-const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Extents at most this far apart are fetched with one read.
 pub(crate) const MAX_READ_GAP_BYTES: usize = PAGE_BYTES;
 
@@ -116,22 +114,6 @@ impl Log {
         if *durable_end < end { Err(StorageError::NotDurable(end)) } else { Ok(()) }
     }
 
-    /// Waits until a restart would recover `size` leaves. The certificate of a commit is logged later, mostly within
-    /// the next block, and `timeout` applies to that.
-    pub fn wait_until_recoverable(&self, size: u64, timeout: Duration) -> Result<(), StorageError> {
-        let deadline = Instant::now() + timeout;
-        loop {
-            let catalog = self.catalog.lock();
-            let (certified_size, end) = (catalog.certified_size, catalog.log_end);
-            drop(catalog);
-            match certified_size >= size {
-                true => return self.wait_until_durable(end),
-                false if Instant::now() >= deadline => return Err(StorageError::NotDurable(end)),
-                false => std::thread::sleep(CERTIFICATE_POLL_INTERVAL),
-            }
-        }
-    }
-
     /// Returns the bytes of `extent`, unchecked. They are short where the file is.
     pub fn read_extent(&self, extent: Extent) -> Result<Bytes, StorageError> {
         self.wait_until_durable(extent.get_end())?;
@@ -182,11 +164,8 @@ impl Log {
     /// Restores the last segment if it was deleted or replaced. Returns the segments that were
     /// restored since the last call.
     pub fn relink_last_segment(&self) -> Result<Vec<u32>, StorageError> {
-        // An append that holds the lock does the same, and may be waiting for disk space. The segment of a
-        // read-only log continues after `durable_end`, so a copy up to there would lose records.
-        if !self.is_read_only
-            && let Some(mut appender) = self.appender.try_lock_for(DURABILITY_TIMEOUT)
-        {
+        // An append that holds the lock does the same, and may be waiting for disk space.
+        if let Some(mut appender) = self.appender.try_lock_for(DURABILITY_TIMEOUT) {
             appender.relink_segment()?;
         }
         Ok(std::mem::take(&mut self.open_segments.restored_indexes.lock()))
