@@ -62,3 +62,44 @@ The limit lengthens the time in which the slowest machine is in every quorum, an
 | A search for slow requests only every 10 ms | It missed the target of one unit test by 1%. The search now shares its work among the peers instead |
 | Pages of whole blocks | Release 0.8.0 cannot serve them, and the hashing was not the limit |
 | A shorter target for the queue's delay | The pauses of a starved machine alone exceed it, which had ended [the rate's feedback](catch-up.md#what-limits-a-returning-site) |
+
+## The final series
+
+217 machines at once ran release builds of a draft of a40fa890, with the same routing and catch-up, and of bf10fef6, *the earlier build*. **The target is not met.** A node is *current* within 75,000 entries.
+Four runs lost their generators, which opened their streams too late, and the generators' reports of 100 nodes were too long to fetch.
+
+| Nodes | Build | Failed appends | Current after, in s | The worst host withheld, while nodes were down |
+|---|---|---|---|---|
+| 7, absent for 30 s | Earlier | 0 | 8, 11 | 8% to 57% |
+| | This | 1,910,031; 12,696 | 11, 11; 10, 11 | 51% to 68%; 36% to 72% |
+| 31, for 20 s, and a later outage of 3 s | This | 0; 0; 0 | 11 to 29; 11 to 34; 12 to 21 | |
+| 31, for 15 s | Earlier | 13,966 | 11 to 25 | 47% to 58% |
+| | This | 0; 100,242 | 7 to 25; 10 to 30 | Second run: 55% to 62% |
+| 100, for 15 s | Earlier | Unknown. The ledger lacked about 80,000 | 30 to 45, and four never | 53% to 65% |
+| | This | Unknown. The ledger lacked about 1.8, 1.5 and 2.4 million | Median 17, and one never; median 33, and two never; no meaningful figure | 57% to 62%; 58% to 69%; 57% to 81% |
+
+- **The failed appends of seven and 100 nodes are worse than the earlier build's, and I could not separate the builds from the hosts.** The runs with failures had a more starved machine in the quorum, but not by much at 100 nodes.
+- In each run of 100 nodes with this build, a survivor was 200,000 to 900,000 entries behind at the kill, against 71,000 with the earlier build, where it had been 371,000 behind 12 s before. In the third, its host withheld 63% to 87%.
+  It gained 45,000 entries a second, and nothing committed until the others returned. No protocol that needs that node's vote avoids this, unless a node may vote before it has the earlier blocks.
+- The floor with `f` nodes down was 136 / 377 ms on the 100, and about a second or more on both groups of 31. It uses every machine as a relay, and ran at another minute.
+- The nodes that took longest to catch up mostly had hosts that withheld 2 to 4 cores.
+- `nuvale check` passed on all six generators of one run of 31 nodes, and of one outage of seven. Each needed under 90 s for 7 and 8.5 million entries. The recorded return of seven nodes was among the lost runs.
+
+A last series on 130 machines tried to rank the builds with seven nodes, and to get the missing reports. Its hosts were busier still: they withheld 13% to 31% from the median of seven nodes.
+
+| Nodes, absent for 15 s | Failed appends with this build | With the earlier build |
+|---|---|---|
+| 7, and two others fail 6 s into the return | 0 | 371,812; 0 |
+| The same on other machines | 304,936; 31,068 | 0 |
+| 100. Some generators did not finish within 11 s of the load's end | The ledger lacked 1.3, 1.5 and 1.6 million of 7.3 million | Not run |
+
+Of the 33, 17 to 20 were current within their absence, and two to four never: their hosts withheld 3 to 4 cores. The worst host of each second withheld about 60%.
+Over both series, seven nodes failed appends in four of five runs with this build, and in one of four with the earlier one. **That may be a regression under a starved quorum.** The next step is a machine that is starved on purpose,
+with each change alone: the writers' larger window, the credit that no longer follows the commit rate, the leader's probes, which keep a starved leader, and the backlog's limit of 24 MiB, which starts transfers sooner.
+
+## Open
+
+- A node that cannot sustain the peak lags while all are up, and nothing but its readiness shows that the cluster then tolerates one fault fewer.
+- After a lagging node had caught up, commits needed 3 s more. The leader's queries were made cheaper since, and that was not traced again.
+- In the timed simulation of 31 slow machines, the return still raises p99 fourfold. Its servers' links are full, and a server has no rule to put its relayed batches before pages.
+- Nodes still exceed 1 GiB by up to 14%.
