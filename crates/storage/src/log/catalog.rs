@@ -3,7 +3,7 @@ use std::collections::BTreeMap;
 use nuvale_execution::{
     Commit, CommittedState, FullBlock, LogRecord, LoggedVotes, RECENT_BLOCK_COUNT,
 };
-use nuvale_types::{Digest, Epoch, FormatVersion, Height};
+use nuvale_types::{Digest, Epoch, FormatVersion, Height, Justification};
 
 use super::{Extent, LogOffset};
 
@@ -13,6 +13,8 @@ pub(crate) struct Catalog {
     pub last_votes: LoggedVotes,
     /// The end of the newest record.
     pub log_end: LogOffset,
+    /// The highest ledger size that a logged certificate or justification commits, from format version 2 on (S4).
+    pub certified_size: u64,
     /// The end of the newest record of a last vote.
     pub last_vote_end: LogOffset,
     /// The lowest format version that a reader needs for the inserted blocks.
@@ -25,6 +27,7 @@ impl Catalog {
             blocks: BTreeMap::new(),
             last_votes,
             log_end: LogOffset::START,
+            certified_size: 0,
             last_vote_end: LogOffset::START,
             reader_version: FormatVersion::V1,
         }
@@ -36,13 +39,19 @@ impl Catalog {
             LogRecord::Block(block) => {
                 let key = (block.block.header.epoch, block.id.height, block.id.digest);
                 self.blocks.insert(key, extent);
+                if let Some(Justification::Votes(_)) = block.block.justification {
+                    let size = block.block.header.prepared.checkpoint.size;
+                    self.certified_size = self.certified_size.max(size);
+                }
                 self.reader_version = self.reader_version.max(compute_reader_version(block));
             }
             LogRecord::LastVote(proof) => {
                 self.last_votes.insert_proof(proof.clone());
                 self.last_vote_end = self.log_end;
             }
-            LogRecord::Certificate(_) => {}
+            LogRecord::Certificate(certificate) => {
+                self.certified_size = self.certified_size.max(certificate.header.checkpoint.size);
+            }
         }
     }
 

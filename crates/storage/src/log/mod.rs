@@ -17,7 +17,7 @@ mod write_priority;
 mod writer;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
@@ -43,6 +43,7 @@ use crate::{DiskSpace, StorageError};
 
 /// How long a read waits for committed bytes to reach this node's disk.
 const DURABILITY_TIMEOUT: Duration = Duration::from_secs(2);
+const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Extents at most this far apart are fetched with one read.
 pub(crate) const MAX_READ_GAP_BYTES: usize = PAGE_BYTES;
 
@@ -114,6 +115,22 @@ impl Log {
         if *durable_end < end { Err(StorageError::NotDurable(end)) } else { Ok(()) }
     }
 
+    /// Waits until a restart would recover `size` leaves. The certificate of a commit is logged later, mostly within
+    /// the next block, and `timeout` applies to that.
+    pub fn wait_until_recoverable(&self, size: u64, timeout: Duration) -> Result<(), StorageError> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            let catalog = self.catalog.lock();
+            let (certified_size, end) = (catalog.certified_size, catalog.log_end);
+            drop(catalog);
+            match certified_size >= size {
+                true => return self.wait_until_durable(end),
+                false if Instant::now() >= deadline => return Err(StorageError::NotDurable(end)),
+                false => std::thread::sleep(CERTIFICATE_POLL_INTERVAL),
+            }
+        }
+    }
+
     /// Returns the bytes of `extent`, unchecked. They are short where the file is.
     pub fn read_extent(&self, extent: Extent) -> Result<Bytes, StorageError> {
         self.wait_until_durable(extent.get_end())?;
@@ -164,8 +181,11 @@ impl Log {
     /// Restores the last segment if it was deleted or replaced. Returns the segments that were
     /// restored since the last call.
     pub fn relink_last_segment(&self) -> Result<Vec<u32>, StorageError> {
-        // An append that holds the lock does the same, and may be waiting for disk space.
-        if let Some(mut appender) = self.appender.try_lock_for(DURABILITY_TIMEOUT) {
+        // An append that holds the lock does the same, and may be waiting for disk space. The segment of a
+        // read-only log continues after `durable_end`, so a copy up to there would lose records.
+        if !self.is_read_only
+            && let Some(mut appender) = self.appender.try_lock_for(DURABILITY_TIMEOUT)
+        {
             appender.relink_segment()?;
         }
         Ok(std::mem::take(&mut self.open_segments.restored_indexes.lock()))
