@@ -93,7 +93,7 @@ A last series on 130 machines tried to rank the builds with seven nodes, and to 
 | The same on other machines | 304,936; 31,068 | 0 |
 | 100. Some generators did not finish within 11 s of the load's end | The ledger lacked 1.3, 1.5 and 1.6 million of 7.3 million | Not run |
 
-Of the 33, 17 to 20 were current within their absence, and two to four never: their hosts withheld 3 to 4 cores. The worst host of each second withheld about 60%.
+Of the 33, 18 to 20 were current within their absence, and two to four never: their hosts withheld 3 to 4 cores. The worst host of each second withheld about 60%.
 Over both series, seven nodes failed appends in four of five runs with this build, and in one of four with the earlier one. **That may be a regression under a starved quorum.** The next step is a machine that is starved on purpose,
 with each change alone: the writers' larger window, the credit that no longer follows the commit rate, the leader's probes, which keep a starved leader, and the backlog's limit of 24 MiB, which starts transfers sooner.
 
