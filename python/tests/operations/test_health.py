@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import pytest
 from playwright.sync_api import Page, expect
@@ -76,9 +77,14 @@ def test_hung_enclaves_on_an_idle_cluster(stopped_cluster: LocalCluster, page: P
 
 
 def test_blocked_consensus_thread(cluster: LocalCluster, page: Page) -> None:
-    for kind in range(2):
-        os.mkfifo(cluster.directory / f"nodes/0/data/evidence/epoch-0-node-3-kind-{kind}.tmp")
-    cluster.set_fault(3, "equivocate")
+    for task in Path(f"/proc/{cluster.processes[0].pid}/task").iterdir():
+        with suppress(OSError):  # Another thread has ended.
+            if (task / "comm").read_text() == "consensus\n":
+                thread_id = task.name
+    # That thread alone stops for an hour at its next wait for input, where it holds no lock.
+    calls = "/^epoll_p?wait"
+    options = ["-e", f"trace={calls}", "-e", f"inject={calls}:delay_enter=3600s"]
+    cluster.start_process("strace", ["strace", "-p", thread_id, *options])
     with cluster.run_load(node_id=1):
         expect_cause(cluster, page, 0, "consensus_blocked", "the consensus thread has been blocked")
     wait_until(lambda: cluster.request_path(0, "/healthz")[0] == 503, "/healthz fails")
