@@ -23,7 +23,7 @@ at a load average of 100 to 480, so none of their runs says anything about speed
 | J5: a wipe and dropped blocks | None added | It [skipped unreadable segments](bugs/bug-wipe-erased-unscanned-segments.md) |
 | J4, J7: [the branch of a log or a loss](branch-identity.md) | None added | Held on a loss and a recovery of 0.8.0, with wipes and an unproved tail |
 | C6: no revoked key returns. J5: a removal reads whole copies. B1: a suspension | None added | Held on real processes. No machine was suspended |
-| The relay of statements from a stalled store | None added | No use against an honest node. Beside 0.8.0 and with more than `f` hung stores, its pages fill those nodes' queues and appends stop (open). A cap on unanswered pages would end that, but serves only old nodes |
+| The relay of statements from a stalled store | None added | No use against an honest node. Beside 0.8.0 and with more than `f` hung stores, its pages fill those nodes' queues and appends stop. A cap on unanswered pages has [ended that](bugs/bug-relay-filled-the-queues-of-old-nodes.md) |
 | The limits of evidence | | The argument justifies an instant, and not 1.5 s |
 | [Open limits of times and lists](open-limits-of-times-and-lists.md) | | An echoed block must keep its time, also if its echoes are withheld: one lock among five reports looks like two liars and a receipt. The argument on lists covers a deliberate editor, and not an accident |
 | [Conflicts by key](conflicts-by-key.md) | Passes, with 17 mutations | See [below](#format-version-3) |
@@ -49,6 +49,46 @@ One model that had written none of these changes read each with its argument. In
 
 Two tests of reports without locks now run only in version 2, and have no counterpart in version 3. A bulk input that is sent twice at the peak replaces honest leaders, for an unknown reason.
 
+## Progress, expiry and evidence
+
+Three further models tested bf10fef6 for about 45 minutes each.
+
+| Part | Finds | What held |
+|---|---|---|
+| The core | Two timeouts of keyed appends | 14 recorded histories of 7, 13 and 22 nodes with 1.09 million entries, enclaves as services, and 573 power losses that dropped or tore unsynced writes. 42 power cycles of a whole cluster kept every acknowledged entry. The run of 22 nodes stalled at a load average above 300, and was not repeated |
+| Clients | Nine, with [two double payments](bugs/bug-changed-list-paid-twice-after-an-outage.md) and [a late receipt](bugs/bug-padded-probe-postdated-a-receipt.md) | 19,600 requests with two lying nodes, and 104,000 Python appends |
+| Operators | Five, of which four stop keyed appends | 611,000 keys through 87 recovery plans, 74 restores and 29 wipes, also on MinIO |
+
+Three others then read the fixes, and attacked them on the real programs. Each found regressions.
+
+| Rule | Model check | Review and test |
+|---|---|---|
+| [I7](key-expiry.md) | Eight mutations. It has no epochs, losses or disagreeing nodes | The running time held over 10 days in steps. Its rule for reusing a key [paid twice](bugs/bug-calendar-reuse-of-a-key-paid-twice.md), and is deleted |
+| [C13](current-epoch.md) | Six mutations, for one ended epoch | [Refuted twice](bugs/bug-lagging-voter-confirmed-an-ended-epoch.md): by a lagging voter, and by two changes in turn. The third version was read and accepted |
+| [The order of a list](ordered-key-lists.md) | None | It held for 1,073 lists in format version 3, and had left out version 2 |
+| [V1](quorum-response-time.md) | It is no safety rule | [Two partial partitions stopped commits](bugs/bug-partial-partition-kept-a-useless-leader.md), and are fixed. A slow disk beside 0.8.0 is a known issue |
+| R3: probes count as a stall | None added | A connection's first probe counted too. Sound after that fix |
+| C6: the counter's witness | None added | Sound by reading. No false refusal in 112 exports |
+| R5: the insertion of blocks | None | It misordered pipelined blocks, and [is reverted](bugs/bug-mixed-backups-and-rebuilds-past-damage.md) |
+
+| Argument that no design avoids a limit | Verdict |
+|---|---|
+| Lists of 0.8.0 without their markers; an echoed block's time; two hung logins | Accepted |
+| A receipt after an outage and a wipe; inboxes without a quorum; no expiry under a closed future time | Rejected, because each has a design. They stay known issues |
+| Faulty nodes that respond to probes; the delay by a signer's padding; the link to a removed node | Only partly proved. They stay known issues |
+| Votes that a crash loses | It covers the write, and not the spool's pause of 20 ms, a flood, or a node that is behind |
+| Most clocks that run through a week in an hour | An assumption, since monotonic intervals would avoid it |
+
+One reviewer read every changed test, and found these weaker than before. None has been restored.
+
+| Test | Change |
+|---|---|
+| `test_a_node_frees_its_disk_after_an_archive_outage_with_short_entries`; a signer's process test | Limits of 10 and 8 s, which depended on the machine, became 60 s without progress and 30 s |
+| `writers_stay_spread_while_the_backlog_of_an_outage_drains` | 14 resends instead of none |
+| `is_return_smooth` | One leader change instead of none |
+| `a_rebuild_of_the_key_index_reads_no_expired_history` | One segment is unreachable, not the whole archive |
+| The tests of a node that suggests a long interval, and of an append behind a chain | Removed with their rules. The first case is a known issue |
+
 ## Leads that nobody has tried
 
 All are from reading, unless they have a figure.
@@ -58,13 +98,12 @@ All are from reading, unless they have a figure.
 | Times | A leader that alternates backdated empty blocks with anchors adds a run to the time index per anchor, and each time query copies all runs |
 | Large clusters | The timed simulation shows slow returns with 7 and 31 nodes. With 100 nodes at a tenth of the peak it failed no append, so that fault has no test |
 | Catch-up | Its threads have a low priority, and one wiped node did not catch up in 60 s on saturated cores. Compare with 0.8.0 |
-| Evidence | `StoreEvidence` and `StoreEpochs` block the consensus thread on a full disk, which also stops the relay of statements |
-| Epochs | The counts of `f + 1` in the audit's failover and in `status` do not confirm the epoch. A found key needs no confirmation, so a repeat could get its receipt without a quorum |
-| Keys | Three nodes that lag across a key's expiry and reuse could answer with its old use. `fill_gap` reads the archive on the thread that flushes the index. A writer's known length may outlive an unproved tail |
+| Evidence | `StoreEpochs` blocks the consensus thread on a full disk |
+| Epochs | A survivor's `recovery.epochs.json` with a dropped epoch may prevent its start |
+| Keys | After the wipes that follow a signed loss, its members wait while `status` needs no action. A single file is compared only with the next 1,024 keys after a gap that 0.8.0 has left. `fill_gap` reads the archive on the thread that flushes the index. A writer's known length may outlive an unproved tail |
 | Dropped branches | A loss that ends in a plan's uncertified blocks counts as kept. An auditor without the recovery's proof may accept a dropped certificate. `recovery export` may report a dropped history as held. `status --verify` compares no samples between nodes |
 | Signed losses | One node's refusal makes the audit skip blocks that another has restored |
 | Copies | One bucket under two host names may count as two copies. `nuvale node` as root in a service's directory is not refused |
-| Lists | A part of one line, followed by a part without its first line, seems to verify as one list |
 
 ## What the fixes cost
 
