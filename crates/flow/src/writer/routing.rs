@@ -147,8 +147,17 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.actions.extend(closed.map(|standby| WriterAction::Close { call_id: standby.call.id }));
     }
 
+    /// The distance alone can make every submission overdue, so hedges must not prevent a planned move then.
+    fn is_on_far_node(&self) -> bool {
+        self.get_health().lock_nodes().proximity.is_far(self.node_id)
+    }
+
     fn start_standby(&mut self, node_id: NodeId, is_planned_move: bool) {
-        self.close_standbys(|it| it.is_planned_move || it.has_lost || !it.call.is_open);
+        let keeps_planned_move = !is_planned_move && self.is_on_far_node();
+        self.close_standbys(|it| match it.is_planned_move {
+            true => !keeps_planned_move,
+            false => it.has_lost || !it.call.is_open,
+        });
         if self.routing.standbys.len() == MAX_PROBES {
             let oldest = self.routing.standbys.remove(0);
             self.close_call(Some(oldest.call));
@@ -552,6 +561,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
 
     /// Moves to a new home node at once, and back to the same one after a delay.
     fn plan_move(&mut self, now: Timestamp) {
+        let is_on_far_node = self.is_on_far_node();
         let routing = &mut self.routing;
         let home = routing.suggested_node.unwrap_or_else(|| self.rotation.get_preferred_node());
         if routing.home_node.replace(home).is_some_and(|previous| previous != home) {
@@ -559,7 +569,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         }
         if home != self.node_id
             && now >= routing.return_time
-            && routing.standbys.iter().all(|standby| standby.is_planned_move)
+            && (is_on_far_node || routing.standbys.iter().all(|standby| standby.is_planned_move))
             && self.rotation.router.health.lock_nodes().try_take_return(home, now)
         {
             routing.return_time = now + RETURN_BACKOFF.draw_delay(0, &mut self.random);
@@ -573,6 +583,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         let is_drained = !self.machine.has_submission_in_flight();
         if let Some(next) = self.routing.take_standby(|it| is_drained && it.is_ready_for_move()) {
             self.routing.return_count += 1;
+            self.close_standbys(|_| true);
             // Until the new node's first receipt, one win takes the writer back.
             let previous = self.switch_call(Some(next.call), now);
             let build_standby =
