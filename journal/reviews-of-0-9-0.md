@@ -64,11 +64,12 @@ Three others then read the fixes, and attacked them on the real programs. Each f
 | Rule | Model check | Review and test |
 |---|---|---|
 | [I7](key-expiry.md) | Eight mutations. It has no epochs, losses or disagreeing nodes | The running time held over 10 days in steps. Its rule for reusing a key [paid twice](bugs/bug-calendar-reuse-of-a-key-paid-twice.md), and is deleted |
-| [C13](current-epoch.md) | Six mutations, for one ended epoch | [Refuted twice](bugs/bug-lagging-voter-confirmed-an-ended-epoch.md): by a lagging voter, and by two changes in turn. The third version was read and accepted |
-| [The order of a list](ordered-key-lists.md) | None | It held for 1,073 lists in format version 3, and had left out version 2 |
+| [C13](current-epoch.md) | Six mutations, for one ended epoch | [Refuted twice](bugs/bug-lagging-voter-confirmed-an-ended-epoch.md): by a lagging voter, and by two changes in turn. The third version was read and accepted, and the second case passes on it |
+| [The order of a list](ordered-key-lists.md) | None | It had left out format version 2. After that fix, 1,655 changed lists held in both versions and across six activations |
 | [V1](quorum-response-time.md) | It is no safety rule | [Two partial partitions stopped commits](bugs/bug-partial-partition-kept-a-useless-leader.md), and are fixed. A slow disk beside 0.8.0 is a known issue |
 | R3: probes count as a stall | None added | A connection's first probe counted too. Sound after that fix |
 | C6: the counter's witness | None added | Sound by reading. No false refusal in 112 exports |
+| C8, J5: enough voters with a key index | None added | Accepted. The refusal has no override |
 | R5: the insertion of blocks | None | It misordered pipelined blocks, and [is reverted](bugs/bug-mixed-backups-and-rebuilds-past-damage.md) |
 
 | Argument that no design avoids a limit | Verdict |
@@ -97,6 +98,8 @@ All are from reading, unless they have a figure.
 |---|---|
 | Times | A leader that alternates backdated empty blocks with anchors adds a run to the time index per anchor, and each time query copies all runs |
 | Large clusters | The timed simulation shows slow returns with 7 and 31 nodes. With 100 nodes at a tenth of the peak it failed no append, so that fault has no test |
+| Leaders | With counter writes of 5 s, honest leaders are still accused. Faulty peers may claim to be catching up, to be chosen as servers. With 22 starved nodes, the statement threads took 2.1 of 3.5 cores |
+| Writers | A standby that lies about `is_origin`. A flood within 20 s of a restart. `append_many_once` gives up if its first 32 MiB all time out. Constant hedges on a near node can postpone a writer's return |
 | Catch-up | Its threads have a low priority, and one wiped node did not catch up in 60 s on saturated cores. Compare with 0.8.0 |
 | Evidence | `StoreEpochs` blocks the consensus thread on a full disk |
 | Epochs | A survivor's `recovery.epochs.json` with a dropped epoch may prevent its start |
@@ -121,6 +124,18 @@ The figures are the medians of p50 / p99 in ms, with the worst p99 in parenthese
 
 Only the inbox's median is worse in every run. Its pushed pages wait up to 16 ms, which is a guess at the cause. The worst runs of the first four rows are all from one repetition, whose host withheld CPU time.
 The ranges overlap, so no gain is established.
+
+The fixes of progress and evidence were timed in the same way, bf10fef6 against 6fa9de84. The host withheld 2 to 12 cores in the first pair, so the cells have the other two. No request failed, and no view changed.
+
+| Load | Before | After |
+|---|---|---|
+| 150,000/s for 10 s | 11.2 / 19.8, 11.7 / 17.5 | 11.7 / 17.7, 11.9 / 18.1 |
+| 3,000/s | 4.3 / 6.5, 4.3 / 6.4 | 4.2 / 6.2, 4.3 / 6.6 |
+| The peak with two nodes down | 9.6 / 14.2, 10.5 / 15.7 | 10.2 / 15.1, 10.1 / 15.0 |
+| The peak on 4,000 connections | 34.8 / 51.1, 33.4 / 44.3 | 33.9 / 45.0, 34.8 / 46.3 |
+| `envelopes.toml` at 15,000/s | 8.8 / 36.4, 8.7 / 46.0 | 8.8 / 45.0, 8.9 / 70.3 |
+
+Only the last p99 is higher in both pairs. With very slow commits and `--timeout 2s`, a long numbered append took 14 to 20 s instead of 6 to 7 s, in two runs each on a busy machine.
 
 ## Costs that were not timed
 
