@@ -237,6 +237,23 @@ fn a_late_proposal_ends_the_view_although_slow_disks_excuse_the_commit() {
 }
 
 #[test]
+fn late_proposals_are_judged_by_their_mean_and_not_by_the_last_one() {
+    // The fourth delay completes the slow time. An honest leader may need two response times, or 100 ms.
+    for (delays_ms, is_expected) in [([60, 60, 60, 200], false), ([200, 200, 200, 60], true)] {
+        let mut follower = Follower::new();
+        follower.response_delays_ms = [Some(50); 6];
+        follower.environment.advance_time(Duration::from_secs(1));
+        for delay_ms in delays_ms {
+            assert!(!follower.has_timed_out_after(100 * MILLISECOND));
+            let now = follower.environment.now();
+            follower.pacemaker.record_proposal(now - delay_ms * MILLISECOND, now, now);
+        }
+        let is_replaced = (0..200).any(|_| follower.has_timed_out_after(MILLISECOND));
+        assert_eq!(is_replaced, is_expected, "{delays_ms:?}");
+    }
+}
+
+#[test]
 fn commits_may_be_as_slow_as_a_quorum_of_peers_makes_them() {
     let (latency, interval) = (100 * MILLISECOND, 10 * MILLISECOND);
     assert_eq!(

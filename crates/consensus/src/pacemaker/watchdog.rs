@@ -66,14 +66,22 @@ pub(super) struct Wait {
 pub(super) struct SlowTime {
     fault: LeaderFault,
     total: Duration,
+    /// Of the delays in `total`, by their weight. One delay may show only a stall that no probe meets.
+    mean_delay: Duration,
     updated_at: Timestamp,
-    /// The measurement with which `total` has reached `MAX_SLOW_TIME`.
+    /// Has `mean_delay` as of the time at which `total` has reached `MAX_SLOW_TIME`.
     wait: Option<Wait>,
 }
 
 impl SlowTime {
     fn new(fault: LeaderFault, now: Timestamp) -> Self {
-        Self { fault, total: Duration::ZERO, updated_at: now, wait: None }
+        Self {
+            fault,
+            total: Duration::ZERO,
+            mean_delay: Duration::ZERO,
+            updated_at: now,
+            wait: None,
+        }
     }
 
     pub fn record_delay(&mut self, delay: Duration, limit: Duration, now: Timestamp) {
@@ -84,7 +92,13 @@ impl SlowTime {
             true => self.total + weight,
             false => self.total.saturating_sub(weight / SLOW_TIME_DECAY),
         };
+        if delay > limit && !weight.is_zero() {
+            let share = weight.div_duration_f64(self.total);
+            self.mean_delay = self.mean_delay.mul_f64(1.0 - share) + delay.mul_f64(share);
+        }
         if self.total >= MAX_SLOW_TIME {
+            // Each delay has exceeded its own limit already.
+            let (delay, limit) = (self.mean_delay, Duration::ZERO);
             self.wait.get_or_insert(Wait { fault: self.fault, since: now, delay, limit });
         }
     }
