@@ -9,7 +9,7 @@
 **Cost.** If a sender stops in the middle of a frame and the round trip exceeds 35 ms, the fetch starts later by that excess.
 
 **What remains.** An independent model tester saw 7.2 MB carried for a burst of 3 MB after stalls of 1 s. Its cause is not confirmed. One remaining path is a stall at the end of a frame,
-which looks like a drained link: `known_issue_a_stall_between_two_frames_causes_no_request` is expected to fail.
+which looks like a drained link [unless the saturation has lasted for 800 ms](bug-statement-pages-hid-a-queued-batch.md): `known_issue_a_stall_between_two_frames_causes_no_request` is expected to fail.
 
 **Tests.** `a_stall_of_a_slow_link_causes_no_request` and `a_stalled_sender_does_not_pass_for_a_stalled_link`.
 

@@ -63,7 +63,7 @@ struct SaturatedPeriod {
     backlog_bytes: usize,
 }
 
-/// The time since the last byte of a saturating, undrained backlog. A later probe's reply ends it.
+/// The time since the last byte of a saturating backlog. A later probe's reply ends it.
 #[derive(Clone, Copy, Debug)]
 struct Stall {
     started_at: Timestamp,
@@ -104,12 +104,14 @@ impl InboundLink {
         }
         let duration =
             Duration::from_secs_f64(backlog.received_bytes as f64 / self.get_saturating_rate());
+        // A few bytes do not show that a saturating backlog has resumed.
+        let previous_stall = self.stall;
         self.end_stall(now);
         self.saturated_until =
             (self.saturated_until.max(now) + duration).min(now + PROGRESS_TIMEOUT);
         let probe_at = now + STALL_PROBE_INTERVAL;
-        self.stall =
-            (self.saturated_until > probe_at).then_some(Stall { started_at: now, probe_at });
+        let stall = Stall { started_at: now, probe_at };
+        self.stall = (self.saturated_until > probe_at).then_some(stall).or(previous_stall);
         self.period.iter_mut().for_each(|period| period.backlog_bytes += backlog.received_bytes);
         self.backlogged_peers.insert(peer);
         if backlog.is_drained {
@@ -121,7 +123,8 @@ impl InboundLink {
         if self.backlogged_peers.remove(&peer) && self.backlogged_peers.is_empty() {
             let timeout = DRAINED_TIMEOUT.max(self.get_saturated_duration(now) / 8);
             self.saturated_until = self.saturated_until.min(now + timeout);
-            self.stall = None;
+            // After a long saturation, other channels' frames may precede the next backlog, and cause no report.
+            self.stall.take_if(|_| timeout <= PROGRESS_TIMEOUT);
         }
     }
 

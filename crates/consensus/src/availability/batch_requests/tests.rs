@@ -146,6 +146,45 @@ fn a_stall_of_a_slow_link_causes_no_request() {
     );
 }
 
+/// Backlogs saturate the link for 1 s and drain, and a short frame follows every 10 ms. Returns when the
+/// saturation ends, if the link delivers replies to probes from `reply_time_ms` on.
+fn measure_saturation_after_drain_ms(reply_time_ms: usize) -> usize {
+    let (mut link, mut environment) = (InboundLink::default(), build_environment(NodeId(0)));
+    for index in 0..=1000 {
+        environment.advance_time(Duration::from_millis(1));
+        let backlog = Backlog { received_bytes: 1000, is_drained: index == 1000 };
+        link.record_backlog(HONEST_PEER, backlog, environment.now());
+        link.measure_capacity(&mut environment);
+    }
+    environment.take_outputs();
+    let is_unsaturated_at = |time_ms: &usize| {
+        environment.advance_time(Duration::from_millis(1));
+        if time_ms.is_multiple_of(10) {
+            let backlog = Backlog { received_bytes: 100, is_drained: true };
+            link.record_backlog(FAULTY_PEER, backlog, environment.now());
+        }
+        link.measure_capacity(&mut environment);
+        for output in environment.take_outputs() {
+            if let crate::Output::Send(crate::Recipients::One(peer), envelope) = output
+                && let Message::Probe { id, .. } = envelope.message
+                && *time_ms >= reply_time_ms
+            {
+                link.handle_probe_reply(peer, id, 0, Duration::ZERO, environment.now());
+            }
+        }
+        !link.is_saturated(environment.now())
+    };
+    (1..100_000).find(is_unsaturated_at).unwrap()
+}
+
+#[test]
+fn a_long_saturation_ends_with_a_probe_reply_although_its_backlogs_have_drained() {
+    for (reply_time_ms, expected_ms) in [(0, 100..150), (300, 300..400), (usize::MAX, 2000..2200)] {
+        let duration_ms = measure_saturation_after_drain_ms(reply_time_ms);
+        assert!(expected_ms.contains(&duration_ms), "{reply_time_ms}: {duration_ms} ms");
+    }
+}
+
 #[test]
 fn a_stalled_sender_does_not_pass_for_a_stalled_link() {
     assert_eq!(measure_request_after_stall_ms(0, false), 100);
