@@ -121,3 +121,14 @@ The medians of three alternating runs, with the worst p99 in parentheses. Anothe
 | 3,000/s, the average | 4.1 / 6.0 (**6.2**) | 5.9; 214 | 5.3 / 17.5 (27.0) | 8.2; 158 |
 | 31 nodes at 15,000/s | 19.6 / 34.6 (**69.5**) | 21.9; 303 | 69.0 / 163 (202) | 22.8; 181 |
 | 400,000/s, above the disk's rate | 1,022 / 10,002 (10,002) | 3.3; 397 | 186 / 2,650 (10,011) | 10.8; 326 |
+
+## Format version 3 on a slower disk
+
+A build of 0.9.0 before the fixes of progress, on one machine. Cells are medians of three runs of 10 s, with the worst p99 in parentheses. The first row was not traced. An earlier build had 9.0 / 19.2 ms in one run of 15 s in memory.
+
+| Load | p50 / p99 (ms) | Cores; MiB | 0.8.0, alternating: p50 / p99 (ms) | 0.8.0: cores; MiB |
+|---|---|---|---|---|
+| 150,000/s, the peak | 12.5 / **612** (735) | 12.5; 399 | 10.6 / 208 (664) | 14.1; 316 |
+| The peak with two followers down | 11.3 / 17.4 (20.2) | 10.3; 302 | 9.8 / 14.3 (18.8) | 10.4; 293 |
+| The peak, evenly on 4,000 connections | 32.4 / 42.7 (**50.7**) | 15.9; 366 | 33.9 / 52.0 (54.9) | 15.6; 349 |
+| 3,000/s, the average | 4.5 / **7.0** (7.0) | 6.6; 212 | 4.6 / 6.6 (6.6) | 6.4; 205 |
