@@ -97,6 +97,11 @@ Of the 33, 18 to 20 were current within their absence, and two to four never: th
 Over both series, seven nodes failed appends in four of five runs with this build, and in one of four with the earlier one. **That may be a regression under a starved quorum.** The next step is a machine that is starved on purpose,
 with each change alone: the writers' larger window, the credit that no longer follows the commit rate, the leader's probes, which keep a starved leader, and the backlog's limit of 24 MiB, which starts transfers sooner.
 
+## The comparison of seven nodes
+
+Is a9681353 worse than bf10fef6 when two of seven nodes fail and return at the peak? If so, is the cause in the writers or in the nodes?
+Three configurations alternate on the same 7 nodes and 6 generators: the earlier build everywhere, the new build everywhere, and new nodes with the earlier generators.
+
 ## Open
 
 - A node that cannot sustain the peak lags while all are up, and nothing but its readiness shows that the cluster then tolerates one fault fewer.
