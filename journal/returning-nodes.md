@@ -102,6 +102,31 @@ with each change alone: the writers' larger window, the credit that no longer fo
 Is a9681353 worse than bf10fef6 when two of seven nodes fail and return at the peak? If so, is the cause in the writers or in the nodes?
 Three configurations alternate on the same 7 nodes and 6 generators: the earlier build everywhere, the new build everywhere, and new nodes with the earlier generators.
 
+Each run offered 6.45 million appends at 150,000 a second on 4,000 connections. Two nodes were down from second 6 to 21, and two others from 27 to 35, as in the last series.
+All 72 generators reported, and none found a wrong answer. `nuvale check` was not run. Lag and catch-up time come from one sample a second.
+
+| Nodes | Generators | Order | Failed appends | p99, in ms | Leader changes that the generators saw; views entered | Current after, in s: first pair; second pair | Highest lag of the first pair at the second kill, in 1,000 entries | Withheld CPU time: median and worst node; worst generator |
+|---|---|---|---|---|---|---|---|---|
+| Earlier | Earlier | 1 | 0 | 315 | 5; 5 | 5, 6; 5, 4 | 0 | 21%, 49%; 17% |
+| Earlier | Earlier | 6 | 0 | 276 | 2; 2 | 6, 5; 4, 5 | 3 | 21%, 24%; 30% |
+| Earlier | Earlier | 8 | 0 | 207 | 3; 6 | 4, 5; 4, 3 | 1 | 12%, 23%; 25% |
+| Earlier | Earlier | 10 | 0 | 251 | 2; 2 | 4, 6; 5, 3 | 1 | 18%, 44%; 25% |
+| New | Earlier | 3 | 0 | 590 | 3; 4 | 4, 7; 4, 4 | 155 | 19%, 26%; 16% |
+| New | Earlier | 5 | 0 | 348 | 2; 2 | 5, 5; 5, 5 | 1 | 22%, 27%; 22% |
+| New | Earlier | 7 | 0 | 160 | 3; 6 | 4, 6; 4, 3 | 22 | 13%, 19%; 29% |
+| New | Earlier | 12 | 0 | 268 | 4; 5 | 7, 4; 3, 3 | 119 | 12%, 39%; 16% |
+| New | New | 2 | 0 | 3,770 | 3; 3 | 7, 8; 5, 4 | 549 | 20%, 29%; 14% |
+| New | New | 4 | 0 | 261 | 2; 2 | 6, 5; 4, 3 | 0 | 17%, 24%; 26% |
+| New | New | 9 | 0 | 217 | 3; 6 | 5, 6; 4, 3 | 3 | 16%, 46%; 30% |
+| New | New | 11 | 0 | 238 | 2; 2 | 6, 6; 5, 3 | 2 | 19%, 31%; 42% |
+
+- **No configuration failed an append, so the regression did not reproduce.** The medians of p99 are 264 ms for the earlier build, 250 ms for the new one, and 308 ms for new nodes with the earlier generators.
+- The worst run was the new build's. In run 2, both returning nodes were still behind when the quorum began to need them, by 348,000 and 549,000 entries, and almost nothing committed for 3 s.
+- The first pair was current after 5.7 s on average with new nodes, and 5.1 s with the earlier ones. One of them lagged by more than 100,000 entries at the second kill in three of eight runs, against none of four.
+  That is too few runs to tell a slower catch-up from the hosts' variation.
+- The series does not clear the writers or the admission under a starved quorum: no stall came near the appends' timeout of 10 s. New nodes contain both the new admission and the new consensus, so it does not separate those two either.
+  The test with a machine that is starved on purpose remains to be done.
+
 ## Open
 
 - A node that cannot sustain the peak lags while all are up, and nothing but its readiness shows that the cluster then tolerates one fault fewer.
