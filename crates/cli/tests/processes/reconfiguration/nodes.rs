@@ -114,8 +114,23 @@ async fn start_without_saved_epochs(cluster: &mut TestCluster, node_id: NodeId) 
 async fn a_node_that_has_missed_the_rotation_of_all_its_peers_reconnects() {
     let mut cluster = TestCluster::start(7).await;
     cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
-    for node_id in (1..7).map(NodeId) {
-        cluster.rotate_keys(node_id).await;
+    cluster.rotate_keys(NodeId(1)).await;
+    cluster.restart_with_next_keys(NodeId(1)).await;
+    for node_id in (2..7).map(NodeId) {
+        cluster
+            .generate_part("next.toml", &format!("rotate --cluster-dir . --node {node_id}"))
+            .await;
+        cluster.prepare_change("--rekey next.toml").await;
+        // C13: node 0, two retired keys and two faulty nodes are a quorum of an ended epoch.
+        wait_until("the change commits, and submit names node 0", async || {
+            let submit =
+                cluster.invoke_as_operator("configuration submit --timeout 3s change.json");
+            let outcome = submit.run().await;
+            assert_eq!(outcome.exit_code, Some(3), "{}", outcome.stderr);
+            outcome.stderr.contains("was not reported by node 0.")
+        })
+        .await;
+        cluster.reload_epochs().unwrap();
         cluster.restart_with_next_keys(node_id).await;
     }
     start_without_saved_epochs(&mut cluster, NodeId(0)).await;
