@@ -14,6 +14,6 @@
 
 **Cost:** A rotation reads the whole log, and rewrites and flushes the files that lose a record. It needs up to an eighth of the size more meanwhile. A crash during it can repeat records.
 
-An independent test of this fix found that a full disk repeated the rotation at every flush, for 37 s of CPU time in a minute. A failed one now waits 20 times its duration.
+An independent test of this fix found that a full disk repeated the rotation at every flush, for 37 s of CPU time in a minute. A failed one now waits 20 times its duration, and at most 10 s.
 
 **Tests:** `a_failed_rotation_is_not_repeated_before_its_retry_time`, `floods_displace_only_the_records_of_their_own_keys`.

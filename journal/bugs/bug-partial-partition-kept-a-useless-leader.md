@@ -9,7 +9,8 @@
 **Fix.** A node that is connected to no quorum judges by the limit alone.
 
 The same review then found a variant: every node was connected to five, but one of those had a hung enclave, so only the two that reached all got a quorum's responses. A node with a disconnected voter now also judges by the limit alone
-once another voter has timed out. Faulty nodes gain nothing by that, since they could as well respond to the probes.
+once another voter has timed out. My first version did that for slow commits too, whose probes start only when the limit has passed. A review noticed that one stray timeout would then depose honest leaders
+in an overload, so it applies only to a silent leader or a view without a commit. No test covers that restriction.
 
 **Cost.** Such a node again sends a timeout during a partition. A view still ends only on a quorum's.
 

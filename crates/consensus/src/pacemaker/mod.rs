@@ -412,8 +412,9 @@ impl Pacemaker {
     fn judge_wait(&mut self, wait: Wait, environment: &mut Environment) {
         let Wait { fault, since, delay, limit } = wait;
         let quorum_delay = self.responses.find_quorum_delay(since, &self.config, environment.now());
-        let quorum_delay = quorum_delay
-            .or_else(|| self.may_miss_responses(&environment.peers).then_some(Duration::ZERO));
+        let quorum_delay = quorum_delay.or_else(|| {
+            self.may_miss_responses(fault, &environment.peers).then_some(Duration::ZERO)
+        });
         let Some(quorum_delay) = quorum_delay.filter(|_| delay >= limit) else { return };
         self.watchdog.reset_slow_time(fault);
         if delay >= fault.count_allowed_responses() * quorum_delay {
@@ -424,11 +425,13 @@ impl Pacemaker {
     }
 
     /// Whether a quorum may be responding to another node, which could then lead, although none responds to this one.
-    fn may_miss_responses(&self, peers: &ConnectedPeers) -> bool {
+    fn may_miss_responses(&self, fault: LeaderFault, peers: &ConnectedPeers) -> bool {
         let voters = peers.iter().filter(|peer| self.config.committee.get_voter(*peer).is_ok());
         let (connected_count, quorums) = (voters.count() + 1, self.config.quorums());
         connected_count < quorums.quorum
-            || connected_count < quorums.node_count
+            // The probes of the other waits have had no time to return.
+            || matches!(fault, LeaderFault::Silence | LeaderFault::NoCommit)
+                && connected_count < quorums.node_count
                 && self.timeouts.find_view_with_timeouts(1, self.view).is_some()
     }
 

@@ -8,7 +8,7 @@ use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufRead, BufReader, BufWriter, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use serde::Deserialize;
 
@@ -16,6 +16,7 @@ use serde::Deserialize;
 const FILE_COUNT: u64 = 8;
 /// A rotation reads the whole log. If it fails, as on a full disk, the next waits this many times its duration.
 const RETRY_DELAY_FACTOR: u32 = 20;
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 const FILE_MODE: u32 = 0o640;
 
 /// The key that a record is charged to. Those without a proved key share `None`.
@@ -156,7 +157,8 @@ impl LogFiles {
                 return Err(kind.into());
             }
             self.rotate_files().inspect_err(|error| {
-                let retry_time = start_time + RETRY_DELAY_FACTOR * start_time.elapsed();
+                let retry_time =
+                    Instant::now() + MAX_RETRY_DELAY.min(RETRY_DELAY_FACTOR * start_time.elapsed());
                 self.retry.set(Some((retry_time, error.kind())));
             })?;
         }
@@ -207,7 +209,7 @@ mod tests {
         let kind = files.append_lines(b"next\n").unwrap_err().kind();
         fs::remove_dir(&temporary_path).unwrap();
         let (retry_time, _) = files.retry.get().unwrap();
-        files.retry.set(Some((retry_time + std::time::Duration::from_secs(3600), kind)));
+        files.retry.set(Some((retry_time + Duration::from_secs(3600), kind)));
         assert_eq!(files.append_lines(b"next\n").unwrap_err().kind(), kind);
         files.retry.set(Some((Instant::now(), kind)));
         files.append_lines(b"next\n").unwrap();

@@ -126,8 +126,9 @@ async fn a_node_that_has_missed_the_rotation_of_all_its_peers_reconnects() {
             let submit =
                 cluster.invoke_as_operator("configuration submit --timeout 3s change.json");
             let outcome = submit.run().await;
-            assert_eq!(outcome.exit_code, Some(3), "{}", outcome.stderr);
-            outcome.stderr.contains("was not reported by node 0.")
+            // On a slow machine, the checks before the submission can time out and refuse it.
+            assert_ne!(outcome.exit_code, Some(0), "{}", outcome.stderr);
+            outcome.exit_code == Some(3) && outcome.stderr.contains("was not reported by node 0.")
         })
         .await;
         cluster.reload_epochs().unwrap();
