@@ -10,7 +10,7 @@
 
 **Rejected:** Requiring that the verified copies be those of voters. That would refuse safe removals in ledgers without keys.
 
-**What remains:** A recovery plan cannot wait for an index. If fewer than `max_faulty + 1` of its voters have one, keyed appends resume only once enough new nodes have the history, which arrives oldest first. A node executes blocks in order, so fetching the last days first needs an attested snapshot from before them, which no node keeps. Copying an index from a peer would let one faulty node hide a key. Neither was built. `keyed_appends_resume_after_a_recovery_before_the_new_nodes_have_the_history` is expected to fail.
+**What remains:** A recovery plan cannot wait for an index. If fewer than `max_faulty + 1` of its voters have one, keyed appends resume only once enough new nodes have the history, which arrives oldest first. A node executes blocks in order, so fetching the last days first needs an attested snapshot from before them, which no node keeps. Copying an index from a peer would let one faulty node hide a key. Neither was built. Commit ee9127e5 has a test of it that was expected to fail. It passed in one of three runs, probably because a new node can catch up by blocks instead of joining, so it is removed until it forces the join.
 
 **Cost:** One request per node and check, and one field of `ChallengeHistoryResponse`. A node of release 0.8.0 omits it, and counts as having its index.
 

@@ -7,9 +7,8 @@ use nuvale_testkit::local_cluster::{StatePart, copy_directory};
 use nuvale_types::NodeId;
 use nuvale_types::fixtures::{EpochEnd, EpochHistory, build_committee};
 
-use crate::reconfiguration::disaster::{format_export, install_plan};
 use crate::reconfiguration::equivocation::{create_forked_cluster, prepare_plan};
-use crate::support::{TestCluster, generate_lines};
+use crate::support::TestCluster;
 
 /// Neither block has committed, because neither survivor has voted. No member has a receipt of them.
 #[tokio::test]
@@ -33,36 +32,6 @@ fn a_client_adds_the_withheld_proof_of_a_completed_change() {
     let [withheld, last] = history.epochs.proofs() else { panic!("expected two proofs") };
     epochs.extend(last.clone()).unwrap();
     expect_failure(epochs.extend(withheld.clone()).is_ok());
-}
-
-/// The rate of the history stands for a ledger whose transfer takes days.
-#[tokio::test]
-async fn keyed_appends_resume_after_a_recovery_before_the_new_nodes_have_the_history() {
-    let mut cluster = TestCluster::start(4).await;
-    let append_key = async |cluster: &TestCluster, key: &str, timeout: &str| {
-        let arguments = format!("append --timeout {timeout} --idempotency-key {key} -");
-        cluster.invoke_as_member(1, &arguments).with_input("payment").run().await
-    };
-    cluster.append_lines(0, &generate_lines(20_000, 1000)).await;
-    append_key(&cluster, "first", "60s").await.expect_exit_code(0);
-    cluster
-        .invoke_as_auditor("read --node 0 --from 1000 --count 1 --follow --timeout 60s")
-        .read_json()
-        .await;
-    cluster.kill_all_nodes();
-    cluster.run_as_operator(&format_export(NodeId(0))).await;
-    let edits = cluster.generate_nodes(&[4, 5, 6]).await
-        + " --replace 1=4 --replace 2=5 --replace 3=6 --accept-unproved-tail";
-    for node_id in [4, 5, 6].map(NodeId) {
-        let settings = "[join]\nmin_lag_entries = 100\nhistory_bytes_per_second = 1";
-        fs::write(cluster.get_directory().get_settings_file(node_id), settings).unwrap();
-    }
-    install_plan(&cluster, &["0.report".into()], &edits).await;
-    cluster.start_all_nodes().unwrap();
-    cluster.append_lines(2, "after the recovery").await;
-    let outcome = append_key(&cluster, "second", "10s").await;
-    assert!(matches!(outcome.exit_code, Some(0 | 3)), "{}", outcome.stderr);
-    expect_failure(outcome.exit_code == Some(0));
 }
 
 #[tokio::test]
