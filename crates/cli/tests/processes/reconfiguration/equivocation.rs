@@ -21,6 +21,21 @@ fn has_logged_payload(cluster: &TestCluster, node_id: NodeId, payload: &str) -> 
 /// Kills a cluster of 4 nodes whose leader has proposed two blocks, for which no follower has voted.
 /// Returns the leader and the followers, of which the first and the last have logged different blocks.
 pub async fn create_forked_cluster() -> (TestCluster, NodeId, Vec<NodeId>) {
+    // The fault does not always give each side its own entry, so the setup is repeated in a new cluster.
+    for attempt_count in 1..=10 {
+        if let Some(forked) =
+            try_to_fork_cluster(attempt_count * std::time::Duration::from_secs(4)).await
+        {
+            return forked;
+        }
+    }
+    panic!("no attempt has logged one entry on each side of the fork");
+}
+
+/// `timeout` applies to each side's entry.
+async fn try_to_fork_cluster(
+    timeout: std::time::Duration,
+) -> Option<(TestCluster, NodeId, Vec<NodeId>)> {
     let specification = ClusterSpecification {
         node_count: 4,
         member_count: 2,
@@ -52,11 +67,15 @@ pub async fn create_forked_cluster() -> (TestCluster, NodeId, Vec<NodeId>) {
         let append = cluster.invoke_as_member(member_id, &format!("append --node {leader_id}"));
         appends.push(append.with_arguments([path]).spawn());
         let is_logged = async || has_logged_payload(&cluster, node_id, &payload);
-        wait_until(&format!("node {node_id} logs {payload:?}"), is_logged).await;
+        let description = format!("node {node_id} logs {payload:?}");
+        if tokio::time::timeout(timeout, wait_until(&description, is_logged)).await.is_err() {
+            cluster.kill_all_nodes();
+            return None;
+        }
     }
     cluster.wait_for_log(leader_id, "sent conflicting proposals").await;
     cluster.kill_all_nodes();
-    (cluster, leader_id, follower_ids)
+    Some((cluster, leader_id, follower_ids))
 }
 
 /// Exports the reports of `survivor_ids`, and returns the `plan` that replaces the other nodes.
