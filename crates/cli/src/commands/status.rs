@@ -38,6 +38,8 @@ pub struct Arguments {
     client: ClientOptions,
 }
 
+const HEALTH_UPDATE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);
+
 /// An absent value means that no node answered.
 #[derive(Serialize)]
 struct ClusterSummary {
@@ -86,8 +88,18 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let (mut reports, mut verified_ids) = (fetch_reports().await, None);
     if arguments.verify {
-        verified_ids = Some(verify_copies(&client, &reports).await);
+        let node_ids = verify_copies(&client, &reports).await;
         reports = fetch_reports().await;
+        // Nodes sample their health, so a report can still show damage that the verification has repaired.
+        let deadline = tokio::time::Instant::now() + HEALTH_UPDATE_TIMEOUT;
+        while node_ids.len() == reports.len()
+            && summarize_cluster(&reports, &client.cluster().get_committee()).is_history_at_risk
+            && tokio::time::Instant::now() < deadline
+        {
+            tokio::time::sleep(HEALTH_UPDATE_TIMEOUT / 30).await;
+            reports = fetch_reports().await;
+        }
+        verified_ids = Some(node_ids);
     }
     let mut summary = summarize_cluster(&reports, &client.cluster().get_committee());
     for node in &mut summary.nodes {
