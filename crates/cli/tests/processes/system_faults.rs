@@ -437,33 +437,40 @@ async fn a_node_that_stops_during_a_hung_write_is_not_ready_and_reports_no_outag
     fs::remove_file(fault_file).unwrap();
 }
 
-/// No statement store can write, and all nodes crash, so only the spools have the votes.
+/// Node 0 can write neither its log nor its statement store, and all nodes crash, so only its spool has the votes.
 #[tokio::test]
 async fn received_votes_reach_the_statement_store_after_a_crash() {
-    let mut cluster = TestCluster::create(4).await;
+    let (mut cluster, node_id) = (TestCluster::create(4).await, NodeId(0));
     let fault_file = prepare_fault(&mut cluster, "TEST_HUNG_STATEMENTS_FILE");
+    let fault_path = Some(fault_file.display().to_string());
+    cluster.node_variables.push(("TEST_HUNG_LOG_FILE".into(), fault_path));
+    cluster.start_node(node_id).unwrap();
+    cluster.node_variables.clear();
     cluster.start_and_wait().await;
     fs::write(&fault_file, "").unwrap();
-    cluster.append_lines(0, "entry").await;
+    let append = cluster.invoke_as_member(0, "append --node 1 --timeout 60s --lines -");
+    let receipts = append.with_input("entry").read_json().await;
+    let entry_height = receipts[0]["certificate"]["header"]["height"].as_u64().unwrap();
     let directory = cluster.resolve_path("nodes/0/data");
-    let read_votes = || {
+    // A vote for an earlier block may be in the log, or be replaced by a higher one from there.
+    let find_unlogged_vote = || {
         let records = nuvale_storage::Spool::read_files(&directory, Duration::ZERO).1;
         let decode = |record: Vec<u8>| decode::<Vec<SpooledVote>>(&record).unwrap();
-        Vec::from_iter(records.into_iter().flat_map(decode).map(|(_, signed)| signed))
+        records.into_iter().flat_map(decode).map(|(_, signed)| signed).find(|signed| {
+            let block = signed.statement.find_block().unwrap();
+            signed.node_id != node_id && block.height.0 >= entry_height
+        })
     };
-    wait_until("node 0 has spooled a vote", async || !read_votes().is_empty()).await;
+    wait_until("node 0 has spooled a vote", async || find_unlogged_vote().is_some()).await;
     cluster.kill_all_nodes();
-    let get_order = |it: &SignedStatement| it.statement.find_block().map(|it| (it.view, it.height));
-    let votes = read_votes();
-    let highest = votes.iter().filter(|it| it.node_id != NodeId(0)).max_by_key(|it| get_order(it));
-    let signature = highest.unwrap().signature.0;
-    fs::remove_file(fault_file).unwrap();
-    cluster.start_node(NodeId(0)).unwrap();
-    wait_until("the store has the vote", async || {
+    let signature = find_unlogged_vote().unwrap().signature.0;
+    let is_vote_stored = async || {
         let journal = fs::read(directory.join("statements.journal")).unwrap();
         memchr::memmem::find(&journal, &signature).is_some()
-    })
-    .await;
+    };
+    assert!(!is_vote_stored().await);
+    cluster.start_node(node_id).unwrap();
+    wait_until("the store has the vote", is_vote_stored).await;
 }
 
 #[tokio::test]
