@@ -11,6 +11,3 @@
 **Cost:** Each variant of the first takes up to about 66 s, mostly idle.
 
 **Elsewhere:** `an_entry_that_is_not_signed_is_rejected_and_never_commits` gave its signed entries 8 s, and now 30 s. A test of time ranges needed a recovery among 8 seeds per core, and found none with 3 cores. It now runs at least 256.
-
-**A further race, whose cause is open.** In 5 of 40 runs on a loaded machine, the setup of `create_forked_cluster` did not finish within 25 s. In the one log that was read, the leader forked only after 5 s, and both entries had been sent.
-The setup is now repeated in a new cluster, and the tests' assertions are unchanged. Earlier builds were not compared.

@@ -6,7 +6,7 @@ mod evidence;
 pub mod late_vote;
 mod leader_change;
 mod listed_pairs;
-mod pinned_view;
+pub mod pinned_view;
 pub mod recorded_load;
 mod slow_leaders;
 
@@ -61,7 +61,7 @@ fn get_successor(leader: NodeId, view_count: u16) -> NodeId {
     NodeId((leader.0 + view_count) % NODE_COUNT)
 }
 
-async fn open_writer(cluster: &TestCluster, member_id: u32, node_id: NodeId) -> StreamWriter {
+pub async fn open_writer(cluster: &TestCluster, member_id: u32, node_id: NodeId) -> StreamWriter {
     let key_file = cluster.get_directory().get_member_key_file(MemberId(member_id));
     let options =
         ClientOptions { pinned_node: Some(node_id), timeout: TIMEOUT, ..Default::default() };

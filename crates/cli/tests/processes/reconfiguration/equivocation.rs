@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use futures::future::join_all;
 use nuvale_recovery::SurvivorReport;
 use nuvale_testkit::local_cluster::{ClusterSpecification, StatePart};
 use nuvale_types::fixtures::derive_host_key;
@@ -9,6 +10,8 @@ use nuvale_types::{Committee, FormatVersion, NodeId};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::disaster::format_export;
+use crate::faults::open_writer;
+use crate::faults::pinned_view::PinnedView;
 use crate::support::{Invocation, TestCluster, wait_until};
 
 fn has_logged_payload(cluster: &TestCluster, node_id: NodeId, payload: &str) -> bool {
@@ -21,61 +24,32 @@ fn has_logged_payload(cluster: &TestCluster, node_id: NodeId, payload: &str) -> 
 /// Kills a cluster of 4 nodes whose leader has proposed two blocks, for which no follower has voted.
 /// Returns the leader and the followers, of which the first and the last have logged different blocks.
 pub async fn create_forked_cluster() -> (TestCluster, NodeId, Vec<NodeId>) {
-    // The fault does not always give each side its own entry, so the setup is repeated in a new cluster.
-    for attempt_count in 1..=10 {
-        if let Some(forked) =
-            try_to_fork_cluster(attempt_count * std::time::Duration::from_secs(4)).await
-        {
-            return forked;
-        }
+    let mut cluster = TestCluster::start(4).await;
+    let mut pinned = PinnedView::create(&cluster).await;
+    let leader_id = pinned.leader_id;
+    let follower_ids =
+        Vec::from_iter(cluster.list_nodes().into_iter().filter(|id| *id != leader_id));
+    // One origin could put both entries into one batch, and `pair-batches` waits for two.
+    let routes = [(1, leader_id), (2, follower_ids[1])];
+    let writers =
+        join_all(routes.map(|(member_id, node_id)| open_writer(&cluster, member_id, node_id)))
+            .await;
+    pinned.set_fault(&cluster, leader_id, "withhold-timeouts,pair-batches,equivocate").await;
+    // The other two nodes are no quorum of echoes.
+    for node_id in [follower_ids[0], follower_ids[2]] {
+        let pid = Pid::from_raw(cluster.find_enclave_pid(node_id).unwrap()).unwrap();
+        kill_process(pid, Signal::STOP).unwrap();
     }
-    panic!("no attempt has logged one entry on each side of the fork");
-}
-
-/// `timeout` applies to each side's entry.
-async fn try_to_fork_cluster(
-    timeout: std::time::Duration,
-) -> Option<(TestCluster, NodeId, Vec<NodeId>)> {
-    let specification = ClusterSpecification {
-        node_count: 4,
-        member_count: 2,
-        test_ledger: true,
-        ..Default::default()
-    };
-    let mut cluster = TestCluster::create_from(specification).await;
-    for node_id in cluster.list_nodes() {
-        let settings_file = cluster.get_directory().get_settings_file(node_id);
-        fs::write(settings_file, "tuning.min_view_timeout_ms = 10000").unwrap();
-    }
-    cluster.start_and_wait().await;
-    cluster.append_lines(0, "before the fork").await;
-    let leader_id = cluster.find_leader().await.unwrap();
-    let follower_ids = cluster.find_followers().await;
-    let fault = cluster.invoke_in_directory(&format!("fault --node {leader_id} equivocate"));
-    fault.run().await.expect_exit_code(0);
-    let enclave_pids = Vec::from_iter(
-        follower_ids
-            .iter()
-            .map(|node_id| Pid::from_raw(cluster.find_enclave_pid(*node_id).unwrap()).unwrap()),
-    );
-    enclave_pids.iter().for_each(|pid| kill_process(*pid, Signal::STOP).unwrap());
-    let mut appends = Vec::new();
-    for (member_id, node_id) in [(0, follower_ids[0]), (1, follower_ids[2])] {
-        let payload = format!("the entry of member {member_id}");
-        let path = cluster.resolve_path(&format!("{member_id}.entry"));
-        fs::write(&path, &payload).unwrap();
-        let append = cluster.invoke_as_member(member_id, &format!("append --node {leader_id}"));
-        appends.push(append.with_arguments([path]).spawn());
-        let is_logged = async || has_logged_payload(&cluster, node_id, &payload);
-        let description = format!("node {node_id} logs {payload:?}");
-        if tokio::time::timeout(timeout, wait_until(&description, is_logged)).await.is_err() {
-            cluster.kill_all_nodes();
-            return None;
-        }
-    }
+    let payloads = ["the entry of member 1", "the entry of member 2"];
+    let _appends = [0, 1].map(|index| writers[index].append(payloads[index].into()));
     cluster.wait_for_log(leader_id, "sent conflicting proposals").await;
+    for node_id in [leader_id, follower_ids[0], follower_ids[2]] {
+        let is_logged =
+            async || payloads.iter().all(|it| has_logged_payload(&cluster, node_id, it));
+        wait_until(&format!("node {node_id} logs both entries"), is_logged).await;
+    }
     cluster.kill_all_nodes();
-    Some((cluster, leader_id, follower_ids))
+    (cluster, leader_id, follower_ids)
 }
 
 /// Exports the reports of `survivor_ids`, and returns the `plan` that replaces the other nodes.
