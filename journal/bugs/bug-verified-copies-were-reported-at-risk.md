@@ -8,4 +8,7 @@
 
 **Fix:** If every node has verified its copy, the command asks again for up to 3 s while the history is at risk.
 
-**Test:** That one, which does not force the race.
+**Review:** The wait hides no lasting risk, and is skipped if a node has failed, where the command exits 1 anyway. A health report that takes over 3 s still gives a false alarm, and never a false success.
+If too few nodes were damaged for a risk, the summary can name a repaired node for one more sample.
+
+**Tests:** That one, which does not force the race, and `a_verification_of_all_copies_waits_for_the_health_but_hides_no_lasting_risk`, which does so with a simulated clock and scripted reports.

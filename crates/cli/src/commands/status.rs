@@ -89,16 +89,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (mut reports, mut verified_ids) = (fetch_reports().await, None);
     if arguments.verify {
         let node_ids = verify_copies(&client, &reports).await;
-        reports = fetch_reports().await;
-        // Nodes sample their health, so a report can still show damage that the verification has repaired.
-        let deadline = tokio::time::Instant::now() + HEALTH_UPDATE_TIMEOUT;
-        while node_ids.len() == reports.len()
-            && summarize_cluster(&reports, &client.cluster().get_committee()).is_history_at_risk
-            && tokio::time::Instant::now() < deadline
-        {
-            tokio::time::sleep(HEALTH_UPDATE_TIMEOUT / 30).await;
-            reports = fetch_reports().await;
-        }
+        let committee = client.cluster().get_committee();
+        reports = fetch_verified_reports(fetch_reports, &node_ids, &committee).await;
         verified_ids = Some(node_ids);
     }
     let mut summary = summarize_cluster(&reports, &client.cluster().get_committee());
@@ -116,6 +108,24 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         "not every node has verified its copy; erase no disk"
     );
     Ok(())
+}
+
+/// Nodes sample their health, so a report can still show damage that the verification has repaired.
+async fn fetch_verified_reports(
+    mut fetch_reports: impl AsyncFnMut() -> Vec<NodeReport>,
+    verified_ids: &[NodeId],
+    committee: &Committee,
+) -> Vec<NodeReport> {
+    let mut reports = fetch_reports().await;
+    let deadline = tokio::time::Instant::now() + HEALTH_UPDATE_TIMEOUT;
+    while verified_ids.len() == reports.len()
+        && summarize_cluster(&reports, committee).is_history_at_risk
+        && tokio::time::Instant::now() < deadline
+    {
+        tokio::time::sleep(HEALTH_UPDATE_TIMEOUT / 30).await;
+        reports = fetch_reports().await;
+    }
+    reports
 }
 
 /// Returns the nodes that have verified their copies, and prints the outcome of each.
@@ -348,6 +358,30 @@ mod tests {
         };
         let build_report = |id| NodeReport { node_id: NodeId(id), status: Ok(status.clone()) };
         (0..4).map(build_report).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_verification_of_all_copies_waits_for_the_health_but_hides_no_lasting_risk() {
+        // The verified nodes, the duration of the risk, and the expected duration and result.
+        let cases =
+            [(4, 0, 0, false), (4, 1100, 1100, false), (4, 9000, 3000, true), (3, 1100, 0, true)];
+        for (verified_count, risk_ms, expected_ms, is_risk_expected) in cases {
+            let (start_time, committee) = (tokio::time::Instant::now(), build_committee(4, 1));
+            let fetch_reports = async || {
+                let mut reports = build_reports();
+                for status in reports.iter_mut().flat_map(|report| &mut report.status) {
+                    status.is_history_at_risk = start_time.elapsed().as_millis() < risk_ms;
+                }
+                reports
+            };
+            let verified_ids = Vec::from_iter((0..verified_count).map(NodeId));
+            let reports = fetch_verified_reports(fetch_reports, &verified_ids, &committee).await;
+            let is_at_risk = summarize_cluster(&reports, &committee).is_history_at_risk;
+            assert_eq!(
+                (start_time.elapsed().as_millis(), is_at_risk),
+                (expected_ms, is_risk_expected)
+            );
+        }
     }
 
     #[test]
