@@ -360,6 +360,16 @@ async fn a_chain_queues_no_repeat_that_needs_more_pages_than_its_timeout_allows(
     );
 }
 
+/// The chain admits only its first entry at once. A slow machine only makes the last call fail sooner.
+#[tokio::test]
+async fn pages_do_not_extend_the_timeout_of_an_append_behind_a_chain() {
+    let (_mock, writer, payloads) = start_slow_repeat().await;
+    let mut pending = queue_chain(&writer, &payloads[..1]).await;
+    pending.extend(payloads[1..].iter().map(|payload| writer.append(payload.clone())));
+    let error = writer.append("new entry".into()).await.unwrap_err();
+    assert!(format!("{error:?}").contains("Timeout"), "{error:?}");
+}
+
 /// The mock has only gRPC, so it simulates a silent connection beside a working read channel.
 #[tokio::test]
 async fn other_responses_of_a_voter_do_not_keep_a_request_on_a_silent_connection() {

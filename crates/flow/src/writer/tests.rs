@@ -309,6 +309,14 @@ fn writer_follows_a_suggested_interval_up_to_its_hedge_delay() {
 }
 
 #[test]
+fn known_issue_writer_leaves_the_only_node_that_suggests_a_long_interval() {
+    let mut world = World::new(7);
+    world.behaviors[0] = Behavior::Grouping;
+    world.run_load(1500, 1, 1);
+    nuvale_test_support::expect_failure(world.count_writers_on(0) == 0);
+}
+
+#[test]
 fn writer_of_a_slow_cluster_keeps_its_node_and_rarely_races() {
     for latency_ms in [26, 40, 70, 300] {
         let mut world = World::new(1);
@@ -677,16 +685,21 @@ fn writers_reconnect_without_the_backoff_of_an_outage_once_a_node_has_answered()
 
 #[test]
 fn writers_stay_spread_while_the_backlog_of_an_outage_drains() {
-    for outage in [Behavior::Paused, Behavior::Down] {
+    let list_nodes =
+        |world: &World| Vec::from_iter(world.clients.iter().map(|it| it.writer.node_id()));
+    for (outage, max_resend_count) in [(Behavior::Paused, 0), (Behavior::Down, 12)] {
         let mut world = World::new(70);
         world.behaviors = [outage; 7];
         world.run_load(4000, 50, 1);
         world.behaviors = [Behavior::Throttled(Duration::from_millis(300)); 7];
         world.run_load(4000, 50, 1);
-        let resend_count = world.resend_count;
-        world.run_load(6000, 50, 1);
-        // A node whose latency has doubled gets a race.
-        assert!(world.resend_count <= resend_count + 2 * 7, "{} resends", world.resend_count);
+        let node_ids = list_nodes(&world);
+        world.resend_count = 0;
+        for _ in 0..120 {
+            world.run_load(50, 50, 1);
+            assert_eq!(list_nodes(&world), node_ids);
+        }
+        assert!(world.resend_count <= max_resend_count, "{} resends", world.resend_count);
         assert_eq!(world.failed_count, 0);
         assert!((0..7).all(|node_id| world.count_writers_on(node_id) >= 5));
     }

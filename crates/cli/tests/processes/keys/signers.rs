@@ -10,7 +10,8 @@ use nuvale_client::{
     AppendError, Client, ClientOptions, Cluster, Envelope, Error, ExternalKey, Rejection, Signer,
     SignerError, StreamOptions,
 };
-use nuvale_types::{PublicKey, Signature, SigningKey, StreamId};
+use nuvale_types::fixtures::derive_host_key;
+use nuvale_types::{NodeId, PublicKey, Signature, SigningKey, StreamId};
 use tokio::sync::watch;
 
 use crate::support::{TestCluster, wait_until};
@@ -108,6 +109,20 @@ async fn an_entry_that_is_not_signed_is_rejected_and_never_commits() {
         behavior.send_replace(Behavior::Sign);
         let entry = writer.append("signed".into()).await.unwrap();
         assert_eq!((entry.sequence, entry.payload), (sequence, "signed".into()));
+    }
+}
+
+/// The clock is simulated. This delay is all that a hung signature adds to the next entry's latency.
+#[tokio::test(start_paused = true)]
+async fn a_hung_signature_ends_after_3_s_and_delays_no_later_one() {
+    let (sender, behavior) = watch::channel(Behavior::Hang);
+    let (key, signature_count) = (derive_host_key(NodeId(0)), Arc::default());
+    let signer = Signer::from_external_key(TestKey { key, behavior, signature_count });
+    for (is_signed, expected_ms) in [(false, 3000), (true, 5)] {
+        let start_time = tokio::time::Instant::now();
+        assert_eq!(signer.sign_message(b"message".into()).await.is_ok(), is_signed);
+        assert_eq!(start_time.elapsed().as_millis(), expected_ms);
+        sender.send_replace(Behavior::Sign);
     }
 }
 

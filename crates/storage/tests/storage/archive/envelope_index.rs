@@ -128,23 +128,21 @@ fn keys_need_no_archive_after_a_crash() {
     wait_for_positions(&open_without_archive(&tiers), &["archived", "new"], &[Some(0), None]);
 }
 
-/// The unreadable segment stands for an expired history that takes long to read.
+/// The outage stands for an expired history that takes long to read.
 #[test]
 fn a_rebuild_of_the_key_index_reads_no_expired_history() {
     let tiers = Tiers::new();
     let (mut node, mut history) = commit_archived_keys(&tiers, &[("expired", 100)]);
     let (position, commit_count) = (history.leaves.len() as u64, history.commits.len());
+    // The blocks of the retention period stay local.
+    tiers.store.set_hook(|_, _| Response::Error("connection refused"));
     crate::key_retention::add_idle_hours(&mut history, 9 * 24);
     add_key(&mut history, "live", 120);
     history.add_blocks(3);
     history.commits[commit_count..].chunks(25).for_each(|commits| node.commit(commits));
     drop(node);
     fs::remove_dir_all(tiers.get_data_path(KEY_DIRECTORY)).unwrap();
-    tiers.store.set_hook(|_, path| match path.ends_with("0000000000.segment") {
-        true => Response::Error("connection refused"),
-        false => Response::Normal,
-    });
-    let node = tiers.open(tiers.build_options());
+    let node = open_without_archive(&tiers);
     wait_for_positions(&node, &["live", "expired", "new"], &[Some(position), None, None]);
     assert_eq!(node.storage.ledger.get_status().unindexed_entry_count, 0);
 }
