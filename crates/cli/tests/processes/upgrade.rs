@@ -4,6 +4,7 @@ mod counter_files;
 mod format_2_release;
 mod previous_release;
 mod stored_data;
+mod stored_version_3;
 
 use std::fs;
 use std::net::UdpSocket;

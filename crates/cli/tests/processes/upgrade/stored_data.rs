@@ -78,7 +78,7 @@ async fn check_cutoffs(cluster: &TestCluster) {
 }
 
 /// A node repairs or rebuilds what it takes for damage, which would hide an unreadable format.
-fn assert_no_damage(cluster: &TestCluster) {
+pub fn assert_no_damage(cluster: &TestCluster) {
     for node_id in cluster.list_nodes() {
         let log = fs::read_to_string(cluster.get_log_file(node_id)).unwrap();
         let is_damage = |line: &&str| line.contains("damage") || line.contains("lost state");
@@ -87,7 +87,12 @@ fn assert_no_damage(cluster: &TestCluster) {
 }
 
 pub async fn open_cluster_fixture(release: &str) -> (impl Sized + use<>, TestCluster) {
-    let (guard, cluster) = open_fixture(&format!("releases/{release}-cluster.tar.xz")).await;
+    open_archived_fixture(&format!("{release}-cluster")).await
+}
+
+/// `name` is a release and a scenario in which node 0 has an archive.
+pub async fn open_archived_fixture(name: &str) -> (impl Sized + use<>, TestCluster) {
+    let (guard, cluster) = open_fixture(&format!("releases/{name}.tar.xz")).await;
     let settings_file = cluster.get_directory().get_settings_file(NodeId(0));
     let archive_url = format!("file://{}", cluster.resolve_path("archive").display());
     let settings = fs::read_to_string(&settings_file).unwrap().replace("ARCHIVE_URL", &archive_url);
@@ -96,7 +101,11 @@ pub async fn open_cluster_fixture(release: &str) -> (impl Sized + use<>, TestClu
 }
 
 async fn check_cluster_fixture(release: &str) {
-    let (_guard, mut cluster) = open_cluster_fixture(release).await;
+    check_archived_fixture(&format!("{release}-cluster")).await
+}
+
+async fn check_archived_fixture(name: &str) {
+    let (_guard, mut cluster) = open_archived_fixture(name).await;
     check_files_offline(&cluster).await;
 
     cluster.start_all_nodes().unwrap();
@@ -206,9 +215,13 @@ test_fixtures! {
     cluster_of_0_6_0_continues: check_cluster_fixture("0.6.0"),
     cluster_of_0_7_0_continues: check_cluster_fixture("0.7.0"),
     cluster_of_0_8_0_continues: check_cluster_fixture("0.8.0"),
+    cluster_of_0_9_0_continues: check_cluster_fixture("0.9.0"),
+    cluster_upgraded_to_0_9_0_continues: check_archived_fixture("0.9.0-upgrade"),
     payments_of_0_8_0_stay_readable: check_stored_payments("0.8.0"),
+    payments_of_0_9_0_stay_readable: check_stored_payments("0.9.0"),
     signed_loss_of_0_5_0_stays_accepted: check_loss_fixture("0.5.0"),
     signed_loss_of_0_6_0_stays_accepted: check_loss_fixture("0.6.0"),
     signed_loss_of_0_7_0_stays_accepted: check_loss_fixture("0.7.0"),
     signed_loss_of_0_8_0_stays_accepted: check_loss_fixture("0.8.0"),
+    signed_loss_of_0_9_0_stays_accepted: check_loss_fixture("0.9.0"),
 }
