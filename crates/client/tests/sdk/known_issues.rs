@@ -1,16 +1,17 @@
-//! Tests of the known issues of payments, each of which is expected to fail. Those of keys need format version 2.
+//! Tests of the known issues of clients, each of which is expected to fail. Those of keys need format version 2.
 //!
 //! On a slow machine, a client may leave a faulty node by chance. Such a test is correct only if all its attempts are.
 
 use std::time::Duration;
 
 use futures::future::join_all;
-use nuvale_client::{AppendError, ClientOptions, NodeId};
+use nuvale_client::{AppendError, ClientOptions, Envelope, MemberId, NodeId, Position, TimeRange};
 use nuvale_test_support::expect_failure;
+use nuvale_types::FormatVersion;
 use tokio::time::sleep;
 
 use crate::keyed_requests::*;
-use crate::mock::Behavior;
+use crate::mock::{Behavior, MockCluster, STREAM};
 
 const ATTEMPT_COUNT: usize = 20;
 
@@ -107,4 +108,36 @@ async fn a_committed_key_gets_its_receipt_without_a_quorum() {
         client.open_keyed_writer().await.ok()?.append(&build_envelope(0), PAYLOAD).await.ok()
     };
     expect_failure(repeat_key.await.is_some());
+}
+
+/// The page skips a position, so `max_faulty + 1` nodes must confirm that it omits no entry (C13).
+#[tokio::test]
+async fn an_inbox_is_read_without_a_quorum() {
+    let is_read = async |running_count, timeout| {
+        let mock = MockCluster::start().await;
+        let envelope = Envelope { recipients: vec![MemberId(0)], ..Default::default() };
+        let stored = mock.cluster.get_envelope_format().encode_entry(&envelope, PAYLOAD).unwrap();
+        mock.lock_ledger().commit_entries(STREAM, &["no recipient".into(), stored]);
+        mock.close_genesis_listeners(running_count..4).await;
+        let client = build_client(&mock, timeout);
+        let mut reader = client.follow_inbox(MemberId(0), Position(0), TimeRange::default());
+        reader.next_page(1).await.is_ok_and(|page| page.len() == 1)
+    };
+    assert!(is_read(3, Duration::from_secs(60)).await);
+    expect_failure(is_read(2, Duration::from_secs(2)).await);
+}
+
+/// Both clients are of one process, which has asked a quorum before the second opens its stream.
+#[tokio::test]
+async fn a_new_client_opens_its_stream_with_fewer_handshakes_than_max_faulty() {
+    const NODE_COUNT: u16 = 10;
+    const MAX_FAULTY: usize = 3;
+    let mock = MockCluster::start_with_version(FormatVersion::LATEST, NODE_COUNT).await;
+    let count_connections =
+        || (0..NODE_COUNT.into()).map(|index| mock.count_grpc_connections(index)).sum::<usize>();
+    let clients = [(); 2].map(|()| build_client(&mock, Duration::from_secs(60)));
+    clients[0].open_stream(STREAM.stream_id, Default::default()).await.unwrap();
+    let previous_count = count_connections();
+    clients[1].open_stream(STREAM.stream_id, Default::default()).await.unwrap();
+    expect_failure(count_connections() - previous_count < MAX_FAULTY);
 }

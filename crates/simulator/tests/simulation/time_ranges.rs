@@ -112,6 +112,23 @@ fn a_close_that_wrong_clocks_have_signed_is_final_and_stops_no_append() -> Resul
     Ok(())
 }
 
+/// I7: keys expire by the running time, which is the sum of the differences between block times.
+#[test]
+fn known_issue_the_running_time_advances_while_a_future_time_is_closed() -> Result<(), Violation> {
+    let has_running_time = |error_ms| {
+        let mut simulation = start_cluster(Scenario::new(7, 0))?;
+        set_all_clocks(&mut simulation, error_ms)?;
+        close_range(&mut simulation, error_ms)?;
+        set_all_clocks(&mut simulation, 0)?;
+        let first_time_ms = append_entry(&mut simulation)?;
+        simulation.run_for(Duration::from_secs(60))?;
+        Ok::<_, Violation>(append_entry(&mut simulation)? >= first_time_ms + 60_000)
+    };
+    assert!(has_running_time(0)?);
+    expect_failure(has_running_time(YEAR_MS)?);
+    Ok(())
+}
+
 #[test]
 fn two_faulty_nodes_close_no_future_time() -> Result<(), Violation> {
     let mut simulation =

@@ -5,14 +5,15 @@ use std::path::Path;
 
 use nuvale_bench::faults::FaultSchedule;
 use nuvale_bench::workload::Workload;
-use nuvale_simulator::timed::{Profile, Simulation};
+use nuvale_simulator::timed::{Profile, Simulation, SimulationReport};
+use nuvale_test_support::expect_failure;
 use rayon::prelude::*;
 
 const FAULTS: &str =
     r#"steps = [{ at_s = 1, action = "slow", delay_ms = 40, link_mbit_per_s = 20 }]"#;
 
 /// The 40 members share one process, and append 2,000 entries a second.
-fn measure_p50_ms(seed: u64) -> f64 {
+fn run_simulation(seed: u64) -> SimulationReport {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
     let mut profile = Profile::load(&directory.join("profiles/lan.toml")).unwrap();
     profile.clients.machine_count = 1;
@@ -21,7 +22,11 @@ fn measure_p50_ms(seed: u64) -> f64 {
     (workload.phases[0].duration_s, workload.phases[1].duration_s) = (1.0, 10.0);
     let faults = FaultSchedule::parse(FAULTS).unwrap();
     let simulation = Simulation::new(profile, workload, 7);
-    let report = Simulation { faults, seed, ..simulation }.run().unwrap();
+    Simulation { faults, seed, ..simulation }.run().unwrap()
+}
+
+fn measure_p50_ms(seed: u64) -> f64 {
+    let report = run_simulation(seed);
     assert_eq!(report.clients.total.failed_count, 0, "{report}");
     report.clients.total.latency.p50_ms
 }
@@ -30,4 +35,11 @@ fn measure_p50_ms(seed: u64) -> f64 {
 fn hedges_and_moves_do_not_overload_links_that_carry_the_load() {
     let p50_ms: Vec<_> = (0..8).into_par_iter().map(measure_p50_ms).collect();
     assert!(p50_ms.iter().all(|it| *it < 500.0), "{p50_ms:?}");
+}
+
+/// Most seeds have a p99 of 400 to 600 ms. The test ends at the first that has seconds.
+#[test]
+fn known_issue_no_seed_has_a_p99_of_seconds() {
+    let is_stable = |seed| run_simulation(seed).clients.total.latency.p99_ms < 1500.0;
+    expect_failure((0..64).all(is_stable));
 }

@@ -83,3 +83,24 @@ fn p99_is_back_3_s_after_an_overload() {
     assert!(get_p99_ms(&report, 0) < 100.0);
     expect_failure((6..8).all(|second| get_p99_ms(&report, second) < 200.0));
 }
+
+/// The fault starts at second 2 of 8. One seed's writers can find other nodes by chance.
+#[test]
+fn p99_is_back_2_s_after_two_nodes_withhold_their_batches() {
+    let step = r#"at_s = 2, action = "behavior", behavior = "withhold-batches", nodes = ["leader+3", "leader+4"]"#;
+    let has_recovered = |seed| {
+        let simulation = build_simulation("measured", 7, 0.7, 7.0, &[step]);
+        let report = run_simulation(Simulation { seed, ..simulation });
+        (4..8).all(|second| get_p99_ms(&report, second) <= 1.5 * get_p99_ms(&report, 1))
+    };
+    expect_failure([2, 0, 3].into_iter().all(has_recovered));
+}
+
+/// The nodes are down from second 2 to second 7. Second 12 starts one such outage later.
+#[test]
+fn the_backlog_of_three_absent_nodes_drains_within_their_absence() {
+    let step = r#"at_s = 2, action = "kill", nodes = [0, 1, 2], duration_s = 5"#;
+    let report = run_simulation(build_simulation("measured", 7, 1.0, 12.0, &[step]));
+    assert!(get_p99_ms(&report, 0) < 1000.0);
+    expect_failure(report.clients.total.failed_count == 0 && get_p99_ms(&report, 12) < 1000.0);
+}
