@@ -37,9 +37,9 @@ fn hedges_and_moves_do_not_overload_links_that_carry_the_load() {
     assert!(p50_ms.iter().all(|it| *it < 500.0), "{p50_ms:?}");
 }
 
-/// Most seeds have a p99 of 400 to 600 ms. The test ends at the first that has seconds.
+/// Most seeds have a p99 of 400 to 600 ms. The test ends at the first that has seconds, so it starts with such a seed.
 #[test]
 fn known_issue_no_seed_has_a_p99_of_seconds() {
     let is_stable = |seed| run_simulation(seed).clients.total.latency.p99_ms < 1500.0;
-    expect_failure((0..64).all(is_stable));
+    expect_failure((7..71).all(is_stable));
 }
