@@ -54,7 +54,7 @@ Its certified digest now suffices (`a_replay_keeps_the_blocks_after_a_damaged_re
 **An attempt that was removed.** Offsets are per segment, so commit 20536b67 rewrote only the segment of the failing record, with the missing chain inserted before it. Both expected failures then passed.
 An independent test with 16 writers made the node panic at every later start, in 2 of 6 repairs. A block whose `prepared` is missing replays without an error, so pipelined successors were already in the log before the failing record,
 and their rows got lower offsets than their parent's. Every reader assumes ascending offsets. The old behavior loses nothing, so the commit is reverted.
-A second attempt must also repeat the logged blocks above the chain, and fail a replay at a commit whose extent precedes its parent's. That test also saw overlapping segments cause such rows once in about 70 mixes, which may not need the insertion.
+A second attempt must also repeat the logged blocks above the chain, and fail a replay at a commit whose extent precedes its parent's. Overlapping segments [caused such rows without the insertion](bug-repeated-block-misordered-the-index.md).
 
 A design that moves nothing was examined too: the node joins, and the part with the gap stays in its history. The transfer of history, the split at a later signed loss and `recovery export` all refuse a part with a gap, and would have to change together.
 

@@ -76,6 +76,11 @@ pub enum StorageError {
          if this persists, stop the node and delete index/"
     )]
     StaleIndex(LogOffset),
+    #[error(
+        "the index locates the block at {0} before its parent, so reads can fail: \
+         stop the node and delete index/, or wipe the node if it has an archive"
+    )]
+    MisorderedIndex(LogOffset),
     #[error(transparent)]
     Archive(#[from] ArchiveError),
     #[error("{0} and its copy are damaged: restore one from a backup, or empty the data directory")]

@@ -156,6 +156,10 @@ pub(crate) fn recover(
     }
     let Replayer { replay, index, catalog, replay_cost } = replayer;
     let mut recovered = replay.finish();
+    // An export indexes no further commit, so its report keeps these blocks.
+    if !options.refuses_lost_records {
+        remove_misordered_blocks(&mut recovered, &catalog);
+    }
     remove_orphans(&mut recovered);
     Ok(Recovery {
         recovered,
@@ -445,5 +449,15 @@ fn remove_orphans(recovered: &mut Recovered) {
     let mut known: HashSet<_> = recent_digests.chain([recovered.state.tip().digest]).collect();
     recovered.uncommitted_blocks.retain(|block| {
         known.contains(&block.block.header.parent) && known.insert(block.id.digest)
+    });
+}
+
+/// Removes the blocks that could commit, and precede their parents. An earlier start has removed them as orphans,
+/// and has ended before the node logged them again. A discarded fork stays, because it may have the last vote (V2).
+fn remove_misordered_blocks(recovered: &mut Recovered, catalog: &Catalog) {
+    let mut extendable_digests = HashSet::from([recovered.state.tip().digest]);
+    recovered.uncommitted_blocks.retain(|block| {
+        !extendable_digests.contains(&block.block.header.parent)
+            || !catalog.precedes_parent(block) && extendable_digests.insert(block.id.digest)
     });
 }

@@ -8,6 +8,9 @@ use crate::log::Catalog;
 use crate::snapshot::{Snapshot, SnapshotBounds, SnapshotWriter, estimate_replay_cost};
 use crate::{RawRecord, RecordKind, StorageError, StoredBlock};
 
+const MISORDERED_BLOCK: VerifyError =
+    VerifyError::InvalidBlock("a committed block precedes its parent in the log");
+
 /// Derives the committed state and the index from log records.
 pub(crate) struct Replayer {
     pub replay: Replay,
@@ -21,12 +24,14 @@ impl Replayer {
     /// `initial_tip` is the block that the log continues.
     pub fn new(snapshot: Snapshot, initial_tip: BlockRef) -> Self {
         let index = Index::new(snapshot.index, &snapshot.state, initial_tip);
+        let catalog = Catalog::new(snapshot.last_votes)
+            .with_committed_tip(snapshot.state.get_epoch_and_height(), index.committed_end);
         let mut replay = Replay::new(snapshot.state);
-        for proof in snapshot.last_votes.get_proofs() {
+        for proof in catalog.last_votes.get_proofs() {
             // This fails only for a vote of a later epoch, whose record is then still to come.
             replay.push_record(LogRecord::LastVote(proof.clone())).ok();
         }
-        Self { replay, index, catalog: Catalog::new(snapshot.last_votes), replay_cost: 0 }
+        Self { replay, index, catalog, replay_cost: 0 }
     }
 
     /// After an error the state is no longer that of any prefix of the log.
@@ -39,6 +44,9 @@ impl Replayer {
     /// For a certificate that the log may lack, or a record that is in the catalog.
     pub fn apply_record(&mut self, record: LogRecord) -> Result<(), VerifyError> {
         if let Some(commit) = self.replay.push_record(record)? {
+            if commit.blocks.iter().any(|block| self.catalog.precedes_parent(&block.full_block)) {
+                return Err(MISORDERED_BLOCK);
+            }
             let extents = self.catalog.apply_commit(&commit, self.replay.state());
             self.index.apply_commit(&commit, &extents, self.replay.state());
             self.replay_cost += estimate_replay_cost(&commit);

@@ -1,14 +1,15 @@
 //! Checks a whole local file, for the scrubber, the repairer and the archiver.
 
 use std::fs::File;
+use std::ops::Range;
 
 use super::pacer::{BACKGROUND_READ_BYTES, Interruption};
 use super::replacement::RowComparison;
-use super::{Ledger, PendingRepair};
+use super::{Ledger, MAX_READ_BLOCKS, PendingRepair};
 use crate::archive::FileSet;
 use crate::file::{PAGE_BYTES, discard_cached_pages};
 use crate::file_id::{FileId, get_file_pages};
-use crate::index::TableId;
+use crate::index::{BlockRow, TableId};
 use crate::{Damage, LogItem, LogOffset, LogScanner, StorageError};
 
 type Sink<'sink> = &'sink mut dyn FnMut(&[u8]) -> Result<(), Interruption>;
@@ -107,6 +108,23 @@ impl Ledger {
             .stop_at(end.min(LogOffset::from_segment(index + 1)))
             .with_durable_end(end)
             .with_read_bytes(BACKGROUND_READ_BYTES)
+    }
+
+    /// Fails unless the offsets of the rows of segment `index` ascend from the row before them. Releases up to 0.8.0
+    /// could index a repeated block after its child.
+    pub(super) fn check_row_order(&self, index: u32) -> Result<(), StorageError> {
+        let Range { start, end } = self.find_segment_rows(index)?;
+        let first_row = start.saturating_sub(1).max(self.get_rows(TableId::Blocks).start);
+        for start in (first_row..end).step_by(MAX_READ_BLOCKS as usize) {
+            let rows = start..end.min(start + MAX_READ_BLOCKS + 1);
+            let rows: Vec<BlockRow> = self.get_reader().read_rows(TableId::Blocks, rows)?;
+            if let Some(pair) =
+                rows.windows(2).find(|it| it[0].extent.get_end() > it[1].extent.offset)
+            {
+                return Err(StorageError::MisorderedIndex(pair[1].extent.offset));
+            }
+        }
+        Ok(())
     }
 
     fn check_segment(&self, index: u32, accept: Sink) -> Result<bool, Interruption> {

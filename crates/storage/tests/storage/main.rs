@@ -27,6 +27,7 @@ mod many_streams;
 mod reader_versions;
 mod reads;
 mod receipt_certificates;
+mod repeated_blocks;
 mod slow_disk;
 mod times;
 mod vote_chain;

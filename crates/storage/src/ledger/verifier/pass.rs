@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use super::progress::VerifiedFiles;
 use super::{PassState, VerificationError, VerificationProgress};
 use crate::file_id::FileId;
+use crate::ledger::check::skip_unreadable_rows;
 use crate::ledger::pacer::{BACKGROUND_READ_BYTES, Interruption, StopSignal};
 use crate::ledger::{Ledger, SampledAnswer};
 use crate::log::WriteWatch;
@@ -163,6 +164,9 @@ impl Ledger {
         record_read: RecordRead,
     ) -> Result<bool, Interruption> {
         let mut is_intact = true;
+        if let Some(index) = file.as_segment() {
+            skip_unreadable_rows(self.check_row_order(index))?;
+        }
         if file.as_segment().is_some() && !self.tiers().is_evicted(file) {
             is_intact &= self.check_file(file, &mut |bytes| record_read(bytes.len()))?;
         }
