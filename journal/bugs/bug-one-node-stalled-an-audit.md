@@ -19,4 +19,7 @@
 **A regression.** An independent test audited 150 MB at 80 Mbit/s while one of four nodes had the history. That took 110 s against 16 s with 0.8.0, because each turn of 5 s was followed by three timeouts.
 A turn now lasts at least as long as all failed turns have taken, which gives 48 s in one run. One round of timeouts remains. The test is `a_slow_node_gets_as_much_time_as_the_failures_of_the_others_have_taken`.
 
+To remove that round, the audit would have to ask the other nodes while it keeps reading, and to skip those without the block. That was not built: it delays the end of each faulty node's turn.
+`known_issue_the_audit_keeps_reading_from_a_slow_node_that_alone_has_the_history` is expected to fail.
+
 **Tests.** `the_first_repeated_block_is_a_bad_response` and `the_audit_leaves_a_node_that_sends_valid_blocks_slowly`.

@@ -19,7 +19,7 @@ use crate::audit::{ResumeStates, Slot};
 use crate::chunk::{Chunk, CommittedBlock, ReplayedPart};
 use crate::failover::Failover;
 use crate::pipeline::{Pipeline, get_item_bytes};
-use crate::source::{Content, Item};
+use crate::source::{Content, Item, Items};
 use crate::uncommitted_bytes::{MAX_UNCOMMITTED_BYTES, UncommittedBytes};
 use crate::verify::{CheckedItem, extract_intact_prefix, hash_item, verify_signatures};
 use crate::{
@@ -204,8 +204,13 @@ impl LedgerCopy {
 
     fn continue_on_another_node(&mut self, interruption: Interruption) -> Result<(), Interruption> {
         let Some(failover) = &mut self.failover else { return Err(interruption) };
+        let items = failover.handle_interruption(interruption, self.replay.state())?;
+        self.restart_replay(items)
+    }
+
+    /// `items` follow the committed tip.
+    fn restart_replay(&mut self, items: Items) -> Result<(), Interruption> {
         let state = self.replay.state().clone();
-        let items = failover.handle_interruption(interruption, &state)?;
         self.pipeline.restart(items, Replay::new(state.clone()))?;
         (self.pending_items, self.has_read_source) = Default::default();
         // A record of the earlier node must not count against the next.

@@ -22,14 +22,25 @@ pub(crate) struct Failover {
     pinned_node: Option<NodeId>,
     /// The nodes that sent records of the current pipeline.
     senders: Vec<NodeId>,
+    /// The last block before a signed loss's missing ones, and the untried nodes that serve the next.
+    lost_block_holders: Option<(BlockKey, Vec<NodeId>)>,
     pub defects: Vec<NodeDefect>,
 }
 
 impl Failover {
     pub fn new(source: NodeSource) -> Self {
         let (remaining_nodes, round_starts, turns, senders, defects) = Default::default();
-        let pinned_node = None;
-        Self { source, remaining_nodes, round_starts, turns, pinned_node, senders, defects }
+        let (pinned_node, lost_block_holders) = (None, None);
+        Self {
+            source,
+            remaining_nodes,
+            round_starts,
+            turns,
+            pinned_node,
+            senders,
+            lost_block_holders,
+            defects,
+        }
     }
 
     /// The audit continues on any node.
@@ -110,10 +121,34 @@ impl Failover {
             let (name, epoch, height) = (self.source.get_name(), tip.0, tip.1.next());
             return Err(AuditError::MissingBlock { name, epoch, height }.into());
         };
+        Ok(self.start_turn(node_id, state))
+    }
+
+    /// J7: returns the items that follow `state` within a signed loss, if another node has restored them.
+    pub fn find_restored_items(
+        &mut self,
+        interruption: &Interruption,
+        state: &CommittedState,
+    ) -> Option<Items> {
+        // The client has already asked every node.
+        if self.pinned_node.is_none()
+            && matches!(interruption, Interruption::Error(AuditError::Client(_)))
+        {
+            return None;
+        }
+        let tip = state.get_epoch_and_height();
+        self.lost_block_holders.take_if(|(probed_tip, _)| *probed_tip != tip);
+        let list_holders = || (tip, self.source.list_block_holders(tip.0, tip.1.next()));
+        let node_id = self.lost_block_holders.get_or_insert_with(list_holders).1.pop()?;
+        Some(self.start_turn(node_id, state))
+    }
+
+    fn start_turn(&mut self, node_id: NodeId, state: &CommittedState) -> Items {
         self.pinned_node = Some(node_id);
         self.senders.clear();
         self.turns.started_at = Some(Instant::now());
-        Ok(self.source.pin_node(node_id, self.turns.get_rate_window(nodes.len())).read_from(state))
+        let node_count = self.source.get_epochs().current().configuration().nodes.len();
+        self.source.pin_node(node_id, self.turns.get_rate_window(node_count)).read_from(state)
     }
 }
 

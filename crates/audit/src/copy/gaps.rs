@@ -49,8 +49,8 @@ impl LedgerCopy {
         Ok(())
     }
 
-    /// Returns whether `interruption` is at a signed loss, after which the audit then continues. A node
-    /// refuses a lost block, and a directory lacks its record.
+    /// Returns whether `interruption` is at a signed loss, after which the audit then continues, unless another
+    /// node has the next block. A node refuses a lost block, and a directory lacks its record.
     pub(super) fn skip_signed_loss(
         &mut self,
         interruption: &Interruption,
@@ -74,7 +74,12 @@ impl LedgerCopy {
         else {
             return Ok(false);
         };
-        self.continue_after_gap(resume.clone(), self.source.clone()).map(|()| true)
+        let (failover, state) = (self.failover.as_mut(), self.replay.state());
+        match failover.and_then(|it| it.find_restored_items(interruption, state)) {
+            Some(items) => self.restart_replay(items)?,
+            None => self.continue_after_gap(resume.clone(), self.source.clone())?,
+        }
+        Ok(true)
     }
 
     /// Returns whether the replay is at or after the `before` of `range`.

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use nuvale_client::{BlockPage, Client, ClientOptions, Cluster, Error as ClientError, Signer};
 use nuvale_execution::CommittedState;
 use nuvale_storage::{MAX_READ_BLOCKS, StoredBlock};
@@ -153,6 +154,20 @@ impl NodeSource {
         let options = ClientOptions { pinned_node: Some(node_id), ..self.options.clone() };
         let clients = build_clients(self.clients[0].cluster(), &self.auditor_key, &options);
         Self { clients, options, rate_window: Some(rate_window), ..self.clone() }
+    }
+
+    /// The voters that serve the block at `height` of `epoch`, unverified. It takes at most one timeout.
+    pub(crate) fn list_block_holders(&self, epoch: Epoch, height: Height) -> Vec<NodeId> {
+        let cluster = self.clients[0].cluster();
+        let request_block = async |node_id| {
+            let options = ClientOptions { pinned_node: Some(node_id), ..self.options.clone() };
+            let client = Client::new(cluster.clone(), self.auditor_key.clone(), options);
+            let page = client.read_blocks(epoch, height, 1).await;
+            page.is_ok_and(|page| !page.blocks.is_empty()).then_some(node_id)
+        };
+        let committee = cluster.get_committee();
+        let requests = committee.configuration().nodes.iter().map(|node| request_block(node.id));
+        self.runtime.block_on(join_all(requests)).into_iter().flatten().collect()
     }
 
     pub(crate) fn get_epochs(&self) -> Arc<EpochChain> {

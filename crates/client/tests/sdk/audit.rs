@@ -7,6 +7,8 @@ use nuvale_audit::{
     Audit, AuditError, FindingKind, NodeSource, Report, Source, wait_for_forked_nodes,
 };
 use nuvale_client::{ClientOptions, Error, Signer};
+use nuvale_execution::LostRange;
+use nuvale_test_support::expect_failure;
 use nuvale_types::fixtures::derive_auditor_key;
 use nuvale_types::{AuditorId, Committee, EpochChain, NodeId};
 
@@ -161,4 +163,61 @@ async fn the_first_repeated_block_is_a_bad_response() {
     let description = &report.node_defects[0].finding.description;
     assert!(description.starts_with("node 0: "), "{description}");
     assert!(description.contains("is not the requested one"), "{description}");
+}
+
+/// Node 0 answers with empty pages from the loss on.
+#[tokio::test]
+async fn one_node_cannot_make_the_audit_skip_the_restored_blocks_of_a_signed_loss() {
+    let mock = start_cluster().await;
+    let prefix = mock.lock_ledger().clone();
+    let before = prefix.chain.state.tip();
+    for payloads in build_payloads("restored", 3).chunks(1) {
+        mock.lock_ledger().commit_entries(STREAM, payloads);
+    }
+    let resume = mock.lock_ledger().chain.state.clone();
+    mock.lock_ledger().commit_entries(STREAM, &build_payloads("later", 1));
+    let range = LostRange {
+        before_epoch: resume.committee().epoch(),
+        before,
+        resume: resume.compute_snapshot_id(),
+        is_before_confirmed: true,
+        is_resume_confirmed: true,
+        subtree_hashes: Vec::new(),
+    };
+    let source = connect_source(&mock.cluster.get_epochs(), Default::default()).await.unwrap();
+    mock.set_behavior(0, Behavior::Serve(Arc::new(prefix.into())));
+    let genesis = Committee::clone(&mock.cluster.get_committee());
+    let mut audit = Audit::new(genesis, vec![Source::Node(source.into())]);
+    audit.losses = [(range, resume)].into();
+    let report = tokio::task::spawn_blocking(|| audit.run(|_| {})).await.unwrap().unwrap();
+    assert_eq!(report.outcome.unwrap().totals.checkpoint.size, ENTRY_COUNT + 4);
+}
+
+/// Node 0 needs many turns for these blocks, and no request to another node times out during the test.
+#[tokio::test]
+async fn known_issue_the_audit_keeps_reading_from_a_slow_node_that_alone_has_the_history() {
+    const MAX_PAUSE: Duration = Duration::from_secs(3);
+    let mock = start_cluster().await;
+    for payloads in build_payloads("later", 2000).chunks(1) {
+        mock.lock_ledger().commit_entries(STREAM, payloads);
+    }
+    let options = ClientOptions { timeout: Duration::from_secs(600), ..Default::default() };
+    let source = connect_source(&mock.cluster.get_epochs(), options).await.unwrap();
+    mock.set_all_behaviors(&Behavior::Recovering);
+    mock.set_behavior(0, Behavior::TrickleBlocks);
+    let mut audit = std::pin::pin!(audit_sources(&mock, vec![source]));
+    let mut has_paused = false;
+    let result = loop {
+        let page_count = mock.count_short_pages();
+        match tokio::time::timeout(MAX_PAUSE, &mut audit).await {
+            Ok(result) => break result,
+            Err(_) if page_count > 0 && mock.count_short_pages() == page_count => {
+                has_paused = true;
+                mock.set_all_behaviors(&Behavior::Honest);
+            }
+            Err(_) => {}
+        }
+    };
+    assert_eq!(result.unwrap().outcome.unwrap().totals.checkpoint.size, ENTRY_COUNT + 2000);
+    expect_failure(!has_paused);
 }
