@@ -24,8 +24,4 @@ An atomic snapshot of the file system was examined by reading only. Each copy of
 ## A node is restored or wiped while it runs
 
 Both procedures stop the node first. Without that step, on four nodes under load, the node was healthy and passed its audits after a restart in all 25 wipes.
-After a restore, the running process kept writing into the new directory, and 4 of 19 next starts refused the mixture for lack of a join snapshot. An independent model tester also saw its audit exit 3.
-The backup and the earlier directory stay intact, and the error names the remedy. The node does not guard against this, because its threads open their files by path.
-
-Two guards were worked out and not built. Opening every file through a descriptor of the directory is complete, but changes each file access of the storage, or else puts `/proc/self/fd` into every message that names a file.
-Exiting once the directory is replaced leaves a window, and is worse: the service manager would start the node on a half-copied directory without the file `restored`.
+After a restore, the running process kept writing into the new directory, which [is fixed](bugs/bug-node-wrote-into-a-restored-backup.md).

@@ -11,3 +11,5 @@
 
 **What a fix needs:** A new nonce that names the earlier one, so that each node compares inodes and change times as it does after its own restart. Even then, bytes that decay during the interruption go unnoticed,
 as they do during a long verification. That was not built.
+
+**Test:** `a_repeated_wipe_continues_the_reads_of_an_interrupted_one` is expected to fail.

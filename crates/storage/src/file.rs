@@ -8,6 +8,7 @@ use bytes::Bytes;
 use nuvale_files::is_media_error;
 
 use crate::StorageError;
+use crate::directory_guard::check_data_directory;
 use crate::error::IoContext;
 use crate::temporary_path::TemporaryPath;
 
@@ -112,11 +113,13 @@ pub(crate) fn sync_directory(path: &Path) -> Result<(), StorageError> {
 
 /// Durably removes `path`, if it exists.
 pub(crate) fn remove_file(path: &Path) -> Result<(), StorageError> {
+    check_data_directory();
     sync_removal(path, fs::remove_file(path))
 }
 
 /// Like [`remove_file`], for a directory and its content.
 pub(crate) fn remove_directory(path: &Path) -> Result<(), StorageError> {
+    check_data_directory();
     sync_removal(path, fs::remove_dir_all(path))
 }
 
@@ -145,6 +148,7 @@ pub(crate) fn is_directory(path: &Path) -> Result<bool, StorageError> {
 
 /// Durably creates a directory that only its owner may enter, unless it exists.
 pub fn create_directory(path: &Path) -> Result<(), StorageError> {
+    check_data_directory();
     // Segments hold every member's payloads, so no other local user may enter.
     nuvale_files::create_directories_with_mode(path, 0o700).context("create", path)
 }
@@ -200,6 +204,7 @@ impl Drop for DirectoryLock {
 
 /// Like [`File::create`], for reads too.
 pub(crate) fn create_readable_file(path: &Path) -> Result<File, StorageError> {
+    check_data_directory();
     File::options()
         .read(true)
         .write(true)
@@ -216,6 +221,7 @@ pub(crate) fn write_atomically(path: &Path, bytes: &[u8]) -> Result<(), StorageE
     File::create(temporary)
         .and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_data()))
         .context("write", temporary)?;
+    check_data_directory();
     nuvale_files::rename_durably(temporary, path).context("rename", temporary)
 }
 

@@ -5,6 +5,7 @@
 
 mod archive;
 mod attachments;
+mod directory_guard;
 mod disk;
 mod envelope;
 mod error;
@@ -44,6 +45,7 @@ pub use archive::{
     ArchiveError, ArchiveFault, ArchiveOptions, ArchiveStatus, initialize_archive, read_archive_id,
 };
 pub use attachments::{get_dirty_marker_file, read_unlogged_blocks};
+pub use directory_guard::{check_data_directory, guard_data_directory};
 pub use disk::PageIo;
 pub use error::StorageError;
 pub use evidence::{EvidenceStore, read_stored_evidence};

@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 
+use crate::directory_guard::check_data_directory;
+
 static RESERVED_PATHS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 
 /// Reserved until it is dropped, which also removes a file that was not renamed.
@@ -16,6 +18,7 @@ pub(crate) struct TemporaryPath(PathBuf);
 impl TemporaryPath {
     /// The first of `STEM.tmp`, `STEM.1.tmp` and so on that is not reserved, beside `target`.
     pub fn reserve(target: &Path) -> Self {
+        check_data_directory();
         let mut reserved = RESERVED_PATHS.lock();
         let extensions = std::iter::once("tmp".into()).chain((1..).map(|it| format!("{it}.tmp")));
         let mut paths = extensions.map(|extension| target.with_extension(extension));
@@ -29,6 +32,7 @@ impl TemporaryPath {
 
 impl Drop for TemporaryPath {
     fn drop(&mut self) {
+        check_data_directory();
         std::fs::remove_file(&self.0).ok();
         RESERVED_PATHS.lock().remove(&self.0);
     }

@@ -8,6 +8,7 @@ use rustix::fs::OFlags;
 
 use crate::StorageError;
 use crate::archive::{Archive, FileSet, Manifest};
+use crate::directory_guard::check_data_directory;
 use crate::disk::{Disk, PagedFile};
 use crate::file::find_metadata;
 use crate::file_id::FileId;
@@ -83,6 +84,7 @@ impl Tiers {
 
     /// The local path of a [`FileId`] or of a subdirectory.
     pub fn get_path(&self, name: impl ToString) -> PathBuf {
+        check_data_directory();
         self.disk.io.record_lookups(1);
         self.part.get_path(self.data_directory.as_deref().unwrap_or("".as_ref()), &name.to_string())
     }

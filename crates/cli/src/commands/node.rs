@@ -2,24 +2,27 @@
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use nuvale_api::epoch_file::read_epochs;
 use nuvale_api::files::{ClusterDirectory, FileError, check_exists, read_key_file, read_toml_file};
 use nuvale_node::{EnclaveSource, MismatchError, NodeExit, NodeOptions, NodeSettings, run_node};
-use nuvale_storage::{ArchiveFault, StorageError, build_runtime_with_blocking_thread};
+use nuvale_storage::{
+    ArchiveFault, StorageError, build_runtime_with_blocking_thread, check_data_directory,
+    guard_data_directory,
+};
 use nuvale_testkit::faults::FaultyReplica;
 use nuvale_types::NodeId;
 use rustix::fs::Mode;
 use rustix::process::{WaitOptions, umask, wait};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::exit::{ClassifyError, UsageError};
+use crate::exit::{ClassifyError, UsageError, exit_without_handlers, report_outcome};
 use crate::options::ClusterDirectoryOption;
 use crate::runtime::listen_for_shutdown;
 
@@ -108,8 +111,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         signal_hook::flag::register(signal, has_signal.clone())?;
         signal_hook::flag::register_conditional_shutdown(signal, 0, is_restarting.clone())?;
     }
+    guard_data_directory(&options.data_directory, exit_after_replacement)
+        .context("cannot start the directory-guard thread")?;
     let outcome = runtime.block_on(run_node(options, shutdown));
     runtime.shutdown_background();
+    // The replacement may have caused an error, after which a supervisor would restart the node.
+    check_data_directory();
     match outcome {
         Ok(NodeExit::Stop) => Ok(()),
         Ok(NodeExit::Restart) => {
@@ -119,6 +126,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Err(error) if is_usage_error(&error) => Err(UsageError(error).into()),
         Err(error) => Err(error),
     }
+}
+
+/// A supervisor does not restart a node after a usage error. The new directory may be half copied.
+fn exit_after_replacement(data_directory: &Path) -> ! {
+    // Further callers wait for the exit.
+    static EXIT_LOCK: Mutex<()> = Mutex::new(());
+    let _guard = EXIT_LOCK.lock();
+    let error = anyhow::anyhow!(
+        "the data directory {data_directory:?} was moved, deleted or replaced while the node ran: \
+         complete its restore, and then start the node"
+    );
+    let exit_code = report_outcome(Err(UsageError(error).into()));
+    drop(crate::stderr::FlushGuard);
+    exit_without_handlers(exit_code)
 }
 
 /// Keeps the process ID, so the node needs no supervisor, and one that exists sees no exit.

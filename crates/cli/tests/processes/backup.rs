@@ -11,7 +11,7 @@ use nuvale_types::{Committee, NodeId};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::support::{Invocation, Load, TestCluster, generate_lines, wait_until};
+use crate::support::{Invocation, Load, TIMEOUT, TestCluster, generate_lines, wait_until};
 
 const FIXTURE_DIRECTORY: &str = "tests/fixtures/version-2-joined";
 const FIXTURE_ENTRY_COUNT: u64 = 415;
@@ -193,13 +193,21 @@ async fn the_manual_brings_back_every_part_of_a_joined_log() {
     let mut blocks = include_str!("../../../../docs/operate/archive.md").split("```");
     let script =
         blocks.find_map(|block| block.strip_prefix("sh").filter(|it| it.contains("$DATA")));
-    let mut shell = Command::new("sh");
-    shell
-        .args(["-c", script.unwrap()])
-        .env("DATA", data_directory)
-        .env("ARCHIVE", &archive_directory);
+    let run_script = |script: &str| {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", script]).env("DATA", &data_directory).env("ARCHIVE", &archive_directory);
+        shell.status().unwrap().success()
+    };
+    let (script, moved_prefix) = (script.unwrap(), root.path().join("moved"));
+    let prefix = archive_directory.join("node-3-joined-3d6186a72270043f");
+    fs::rename(&prefix, &moved_prefix).unwrap();
+    assert!(!run_script(script), "the script has skipped evicted segments");
+    fs::rename(&moved_prefix, &prefix).unwrap();
+    assert!(run_script(&script.replace("rm -f", "true")));
+    // The part is now like one that has uploaded nothing.
+    fs::rename(&prefix, &moved_prefix).unwrap();
     for _ in 0..2 {
-        assert!(shell.status().unwrap().success());
+        assert!(run_script(script));
     }
     fs::remove_dir_all(archive_directory).unwrap();
     assert_fixture_is_complete(root.path(), None).await;
@@ -268,4 +276,32 @@ fn an_audit_that_lacks_descriptors_or_threads_gives_no_verdict() {
         let output = shell.output().unwrap();
         assert_eq!(output.status.code(), Some(3), "{limit}: {output:?}");
     }
+}
+
+#[tokio::test]
+async fn a_node_exits_and_writes_nothing_into_a_backup_that_is_restored_while_it_runs() {
+    let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(0));
+    let mut receipts = cluster.append_lines(0, "in the backup").await;
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    let data_directory = cluster.get_state_path(node_id, StatePart::Data);
+    let [backup, restored] = ["backup", "restored"].map(|it| cluster.resolve_path(it));
+    for copy in [&backup, &restored] {
+        copy_directory(&data_directory, copy).unwrap();
+    }
+    cluster.start_and_wait().await;
+    receipts.extend(cluster.append_lines(0, "after the backup").await);
+    // Two renames would leave the path without a directory for a moment.
+    let (directory, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+    rustix::fs::renameat_with(directory, &restored, directory, &data_directory, flags).unwrap();
+    receipts.extend(cluster.append_lines(0, "after the restore").await);
+    let exit = tokio::time::timeout(TIMEOUT, cluster.wait_for_exit()).await.unwrap();
+    assert_eq!((exit.node_id, exit.status.code()), (node_id, Some(2)), "{exit}");
+    // A thread that had passed its check may have created a temporary file, which no start reads.
+    let mut diff = Command::new("diff");
+    let diff = diff.args(["-rq", "-x", "*.tmp"]).args([backup, data_directory]).output().unwrap();
+    assert!(diff.status.success(), "{diff:?}");
+
+    cluster.start_restored_node(node_id).unwrap();
+    cluster.start_and_wait().await;
+    cluster.assert_ledger_equals(&receipts).await;
 }

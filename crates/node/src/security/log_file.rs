@@ -146,6 +146,7 @@ impl LogFiles {
     /// Opens the file each time, so that an operator may move it. It does not wait for the disk, whose flushes
     /// would delay those of the ledger.
     pub fn append_lines(&self, lines: &[u8]) -> io::Result<()> {
+        nuvale_storage::check_data_directory();
         match fs::create_dir(&self.directory) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
             _ => {}

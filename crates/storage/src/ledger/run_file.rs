@@ -19,6 +19,7 @@ use nuvale_types::encoding::{decode_prefix, encode};
 use super::Ledger;
 use super::pacer::{BACKGROUND_READ_BYTES, Interruption};
 use crate::StorageError;
+use crate::directory_guard::check_data_directory;
 use crate::error::IoContext;
 use crate::file::{self, PAGE_BYTES, compute_checksum, discard_cached_range};
 
@@ -275,6 +276,7 @@ impl Ledger {
 /// Removes the files of those of `replaced_runs` that no search uses. The next start removes what remains.
 pub(super) fn remove_unused_runs(replaced_runs: &mut Vec<Arc<impl StoredRun>>) {
     for run in replaced_runs.extract_if(.., |run| Arc::strong_count(run) == 1) {
+        check_data_directory();
         fs::remove_file(&run.get_file().path).ok();
     }
 }

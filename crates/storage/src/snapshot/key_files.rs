@@ -10,6 +10,7 @@ use nuvale_execution::{KeyGeneration, KeyRecord, KeyWindow};
 use nuvale_types::encoding::{decode, encode_into};
 use nuvale_types::{Digest, Epoch, MemberId, Position};
 
+use crate::directory_guard::check_data_directory;
 use crate::error::IoContext;
 use crate::index::IndexFiles;
 use crate::{StorageError, file};
@@ -112,6 +113,7 @@ impl KeyFiles {
         if written_count < generation.count_keys() {
             let mut bytes = Vec::new();
             generation.iter_records(written_count).for_each(|it| encode_into(&mut bytes, &it));
+            check_data_directory();
             let file = File::options().write(true).create(true).truncate(false).open(&path);
             let file = file.context("create", &path)?;
             (file.write_all_at(&bytes, (written_count * RECORD_BYTES) as u64))

@@ -23,6 +23,7 @@ use self::generations::Generations;
 pub use self::isolation::install_statement_panic_hook;
 use self::isolation::{Isolated, build_panic_error};
 use self::journal::Journal;
+use crate::directory_guard::check_data_directory;
 use crate::error::IoContext;
 use crate::{StorageError, file};
 
@@ -143,6 +144,7 @@ impl StatementFile {
         &self,
         open_generations: fn(&Path) -> Result<Generations, redb::Error>,
     ) -> Result<StatementTable, redb::Error> {
+        check_data_directory();
         let mut journal = Journal::open(&self.active_path.with_extension("journal"))?;
         // The journal continues the active file, and is inconsistent with any earlier state.
         if !self.active_path.try_exists()? {

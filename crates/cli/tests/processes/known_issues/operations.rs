@@ -2,13 +2,16 @@
 
 use std::fs;
 
+use nuvale_storage::LockedDirectory;
 use nuvale_test_support::expect_failure;
-use nuvale_testkit::local_cluster::{StatePart, copy_directory};
+use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 use nuvale_types::fixtures::{EpochEnd, EpochHistory, build_committee};
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::reconfiguration::equivocation::{create_forked_cluster, prepare_plan};
-use crate::support::TestCluster;
+use crate::support::{TestCluster, generate_lines};
+use crate::wipe::invoke_wipe;
 
 /// Neither block has committed, because neither survivor has voted. No member has a receipt of them.
 #[tokio::test]
@@ -34,30 +37,37 @@ fn a_client_adds_the_withheld_proof_of_a_completed_change() {
     expect_failure(epochs.extend(withheld.clone()).is_ok());
 }
 
+/// At least two nodes read their copies, and any other read only adds to the count.
 #[tokio::test]
-async fn a_node_writes_nothing_into_a_backup_that_is_restored_while_it_runs() {
-    let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(0));
-    cluster.append_lines(0, "in the backup").await;
-    cluster.stop_nodes(&[node_id]).await.unwrap();
-    let data_directory = cluster.get_state_path(node_id, StatePart::Data);
-    let [backup, restored] = ["backup", "restored"].map(|it| cluster.resolve_path(it));
-    for copy in [&backup, &restored] {
-        copy_directory(&data_directory, copy).unwrap();
+async fn a_repeated_wipe_continues_the_reads_of_an_interrupted_one() {
+    const LINE_COUNT: usize = 256;
+    const LINE_BYTES: usize = 16 << 10;
+    let (mut cluster, node_id) = (TestCluster::create(4).await, NodeId(3));
+    for id in cluster.list_nodes() {
+        let settings = "[storage]\nscrub_bytes_per_second = 0\nsegment_bytes = 65536";
+        fs::write(cluster.get_directory().get_settings_file(id), settings).unwrap();
     }
     cluster.start_and_wait().await;
-    let append = cluster.invoke_as_member(0, "append --node 0 --timeout 60s --lines -");
-    append.with_input("after the backup").read_json().await;
-    // Two renames would leave the path without a directory for a moment.
-    let (directory, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
-    rustix::fs::renameat_with(directory, &restored, directory, &data_directory, flags).unwrap();
+    cluster.append_lines(0, &generate_lines(LINE_COUNT, LINE_BYTES)).await;
     cluster.stop_nodes(&[node_id]).await.unwrap();
-    let diff = std::process::Command::new("diff")
-        .arg("-rq")
-        .args([backup, data_directory])
-        .output()
-        .unwrap();
-    assert!(matches!(diff.status.code(), Some(0 | 1)), "{diff:?}");
-    expect_failure(diff.status.success());
+    // The lock keeps each command from erasing the copy.
+    let data_directory = cluster.get_state_path(node_id, StatePart::Data);
+    let _lock = LockedDirectory::try_lock(&data_directory).unwrap().unwrap();
+    let read_process_bytes = |id| {
+        let counters = fs::read_to_string(format!("/proc/{}/io", cluster.get_pid(id).unwrap()));
+        let counters = counters.unwrap();
+        let value = counters.lines().find_map(|line| line.strip_prefix("rchar: "));
+        value.unwrap().parse::<usize>().unwrap()
+    };
+    let mut totals = Vec::<usize>::new();
+    for _ in 0..2 {
+        let mut wipe = invoke_wipe(&cluster, node_id, "60s").spawn();
+        let mut lines = BufReader::new(wipe.stderr.take().unwrap()).lines();
+        while !lines.next_line().await.unwrap().unwrap().contains("the other copies are intact") {}
+        wipe.kill().await.unwrap();
+        totals.push(cluster.list_running_nodes().into_iter().map(read_process_bytes).sum());
+    }
+    expect_failure(totals[1] - totals[0] < LINE_COUNT * LINE_BYTES);
 }
 
 /// The file then equals the result of a torn write, which must leave the previous counter.
