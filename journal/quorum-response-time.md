@@ -17,7 +17,7 @@ A node that is about to time out asks first. It probes all voters, each responds
 A missing response is slow, not fast. Faulty nodes can therefore lower the result only by responding, and cannot raise it. A healthy cluster sends one probe per new connection, and no other.
 
 The probe is the existing `Probe` message with the highest bit of its ID set. Release 0.8.0 responds to it at once, so in a mixed cluster its slow disks fall back on the extension, and it does so for those of the upgraded nodes.
-A review measured that on real processes, with two nodes down and a needed counter of 1 s per write: four appends took 4 to 8 s each with one release, and 4 to 50 s with both. Keeping the announcements would avoid it, and would serve only the upgrade.
+A review measured that on real processes, with two nodes down and a needed counter of 1 s per write: four appends took 4 to 8 s each with one release, and 4 to 50 s with both. The announcements therefore [returned for the upgrade](bugs/bug-mixed-releases-hid-a-slow-disk.md).
 
 Three more changes belong to it:
 

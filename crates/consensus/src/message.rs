@@ -89,7 +89,7 @@ pub enum Message {
     OfferBatches(Vec<Digest>),
     /// V1: tells an origin that its batch has arrived.
     BatchReceived(Acknowledgement),
-    /// Release 0.8.0 announces a slow write with it. It is ignored.
+    /// V1: announces a slow write before format version 3, because release 0.8.0 measures none by probes.
     SlowWrite {
         delay_us: u32,
     },

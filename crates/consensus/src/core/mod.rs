@@ -64,6 +64,13 @@ pub(crate) struct WriteCounts {
     pub completed: u64,
 }
 
+impl WriteCounts {
+    /// Whether the write that raised `requested` to `count` is pending. The counter's counts restart with the enclave.
+    pub fn is_pending(self, count: u64) -> bool {
+        (self.completed + 1..=self.requested).contains(&count)
+    }
+}
+
 /// What starts anew in each view.
 #[derive(Clone, Debug)]
 struct ViewState {

@@ -26,7 +26,7 @@ struct SentBatch {
     sent_at: Timestamp,
 }
 
-fn encode_microseconds(duration: Duration) -> u32 {
+pub(super) fn encode_microseconds(duration: Duration) -> u32 {
     duration.as_micros().try_into().unwrap_or(u32::MAX)
 }
 

@@ -7,6 +7,7 @@ mod backoff;
 mod baseline;
 mod placement;
 mod responses;
+mod slow_writes;
 #[cfg(test)]
 mod tests;
 mod timeouts;
@@ -26,6 +27,7 @@ use self::backoff::ViewBackoff;
 use self::baseline::Baseline;
 pub(crate) use self::responses::is_quorum_probe;
 use self::responses::{ResponseTimes, send_first_probe};
+use self::slow_writes::SlowWriteAnnouncer;
 use self::timeouts::Timeouts;
 use self::watchdog::{LeaderFault, Wait, Watchdog};
 use crate::core::{Chain, WriteCounts};
@@ -89,6 +91,7 @@ pub(crate) struct Pacemaker {
     backoff: ViewBackoff,
     baseline: Baseline,
     responses: ResponseTimes,
+    announcer: SlowWriteAnnouncer,
     /// The time of the last step, if this node was behind then.
     behind_since: Option<Timestamp>,
     /// When this node was last not allowed to sign (R3). Its vote latency excludes that wait.
@@ -117,6 +120,7 @@ impl Pacemaker {
             backoff: ViewBackoff::new(&config),
             baseline: Baseline::default(),
             responses: ResponseTimes::default(),
+            announcer: SlowWriteAnnouncer::default(),
             behind_since: None,
             signing_blocked_at: Timestamp::ZERO,
             commit_latency: MovingAverage::ZERO,
@@ -281,6 +285,10 @@ impl Pacemaker {
         self.responses.record_response(voter_id, id, now);
     }
 
+    pub fn handle_slow_write(&mut self, voter_id: NodeId, delay_us: u32, now: Timestamp) {
+        self.responses.record_announcement(voter_id, Duration::from_micros(delay_us.into()), now);
+    }
+
     /// Takes each block of the current view that was not committed when this node validated it.
     pub fn record_block(&mut self, block: &FullBlock) {
         self.watchdog.overhead.record_block();
@@ -348,6 +356,7 @@ impl Pacemaker {
         if !participation.may_report {
             self.watchdog.restart(now);
         }
+        self.announcer.announce_writes(participation.writes, &self.config, environment);
         let waits = self.list_long_waits(offered_at, chain, environment);
         self.is_leader_suspected = !waits.is_empty() || self.watchdog.has_verdict;
         if !waits.is_empty() {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use nuvale_types::NodeId;
 
+use super::slow_writes::ANNOUNCEMENT_LIFETIME;
 use crate::core::WriteCounts;
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
@@ -111,10 +112,7 @@ impl ResponseTimes {
         config: &EpochConfig,
         environment: &mut Environment,
     ) {
-        // The counts of the counter restart with the enclave.
-        let is_pending = |(counts, count): (&WriteCounts, u64)| {
-            (counts.completed + 1..=counts.requested).contains(&count)
-        };
+        let is_pending = |(counts, count): (&WriteCounts, u64)| counts.is_pending(count);
         let is_ready = |_: &NodeId, probe: &mut PendingProbe| {
             !writes.iter().zip(probe.write_counts).any(is_pending)
         };
@@ -143,6 +141,13 @@ impl ResponseTimes {
             response.delay = delay;
             response.delay_expires_at = now + delay.min(MAX_DELAY_LIFETIME);
         }
+    }
+
+    /// Release 0.8.0 responds before its writes complete, and announces their `delay` instead. A faulty voter
+    /// gains nothing that a late response would not give it.
+    pub fn record_announcement(&mut self, voter_id: NodeId, delay: Duration, now: Timestamp) {
+        let response = self.responses.entry(voter_id).or_default();
+        (response.delay, response.delay_expires_at) = (delay, now + ANNOUNCEMENT_LIFETIME);
     }
 
     /// The lowest response time of `peer`. A faulty one can raise it only to that of a quorum.

@@ -374,6 +374,21 @@ fn a_node_responds_once_the_writes_before_the_probe_are_durable_and_it_may_join(
     }
 }
 
+/// Each peer responds at once, as release 0.8.0 does.
+#[test]
+fn announced_writes_count_for_a_second_and_only_if_the_quorum_needs_their_voters() {
+    for (announcing_count, delay_ms, expected_ms) in
+        [(2, 9000, 100), (3, 100, 800), (3, 9000, 1000)]
+    {
+        let mut follower = Follower::new();
+        follower.enter_view(2);
+        for peer in (7 - announcing_count..7).map(NodeId) {
+            follower.pacemaker.handle_slow_write(peer, 1000 * delay_ms, START_TIME);
+        }
+        assert_eq!(follower.measure_timeout_ms(), Some(expected_ms));
+    }
+}
+
 #[test]
 fn the_probes_of_a_wait_show_a_failing_view_and_those_of_new_connections_do_not() {
     for is_waiting in [false, true] {

@@ -161,7 +161,11 @@ impl Replica {
                     &mut self.environment.outbox,
                 );
             }
-            Message::QueryBatches(_) | Message::LostBatch(_) | Message::SlowWrite { .. } => {}
+            Message::QueryBatches(_) | Message::LostBatch(_) => {}
+            Message::SlowWrite { delay_us } => {
+                self.config.committee.get_voter(sender)?;
+                self.pacemaker.handle_slow_write(sender, delay_us, self.environment.now());
+            }
             Message::HaveBatches(digests) => {
                 self.config.committee.get_voter(sender)?;
                 self.availability.record_holder(sender, &digests, self.environment.now());

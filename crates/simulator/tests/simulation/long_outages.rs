@@ -8,7 +8,9 @@ use nuvale_execution::LogRecord;
 use nuvale_simulator::{HostIndex, Packet, Scenario, Simulation, StatePart, Violation};
 use nuvale_test_support::expect_failure;
 use nuvale_types::fixtures::sign_submission;
-use nuvale_types::{Batch, BatchHeader, MemberId, NodeId, StreamHead, StreamId, StreamKey};
+use nuvale_types::{
+    Batch, BatchHeader, FormatVersion, MemberId, NodeId, StreamHead, StreamId, StreamKey,
+};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -175,6 +177,47 @@ fn a_slow_counter_that_the_quorum_needs_ends_no_view() -> Result<(), Violation> 
         simulation.run_for(Duration::from_secs(20))?;
     }
     assert_eq!(simulation.get_status(hosts[3]).view, view.next());
+    Ok(())
+}
+
+/// Two hosts are down, and a third one's counter takes 1 s per write. As in release 0.8.0, its responses to
+/// probes do not wait for that. Returns how many views end during three appends.
+fn count_views_with_early_responses(format_version: FormatVersion) -> Result<u64, Violation> {
+    let mut simulation = Simulation::new(Scenario { format_version, ..Scenario::new(7, 0) });
+    simulation.wait_for_convergence()?;
+    let first = simulation.get_status(0);
+    let [origin, slow_host, stopped_hosts @ ..] =
+        [3, 4, 5, 6].map(|offset| (usize::from(first.leader_id.0) + offset) % 7);
+    let (probe_sender, probes) = std::sync::mpsc::channel();
+    simulation.set_packet_filter(move |sender, recipient, packet| match packet.find_message() {
+        Some(Message::Probe { id, .. }) if recipient == slow_host => {
+            probe_sender.send((sender, *id)).is_err()
+        }
+        _ => true,
+    });
+    simulation.set_counter_channel_delay(slow_host, Duration::from_secs(1));
+    stopped_hosts.iter().for_each(|host| simulation.stop_host(*host));
+    for expected_size in 1..=3 {
+        simulation.submit_entries(0, origin, 1);
+        let deadline = simulation.get_time() + 2 * COMMIT_TIMEOUT;
+        while simulation.get_status(origin).committed_size < expected_size {
+            assert!(simulation.get_time() < deadline, "{:?}", simulation.get_status(origin));
+            simulation.run_for(Duration::from_millis(2))?;
+            for (prober, id) in probes.try_iter() {
+                let message = Message::ProbeReply { id, padding: Vec::new() };
+                let envelope = Envelope { epoch: first.epoch, message };
+                simulation.deliver_packet(slow_host, prober, Packet::Message(envelope));
+            }
+        }
+    }
+    Ok(simulation.get_status(origin).view.0 - first.view.0)
+}
+
+/// Release 0.8.0 cannot run format version 3, where no node announces its writes.
+#[test]
+fn announcements_show_a_slow_counter_until_format_version_3() -> Result<(), Violation> {
+    assert_eq!(count_views_with_early_responses(FormatVersion::V2)?, 0);
+    assert!(count_views_with_early_responses(FormatVersion::V3)? > 0);
     Ok(())
 }
 
