@@ -125,7 +125,7 @@ All 72 generators reported, and none found a wrong answer. `nuvale check` was no
 - The first pair was current after 5.7 s on average with new nodes, and 5.1 s with the earlier ones. One of them lagged by more than 100,000 entries at the second kill in three of eight runs, against none of four.
   That is too few runs to tell a slower catch-up from the hosts' variation.
 - The series does not clear the writers or the admission under a starved quorum: no stall came near the appends' timeout of 10 s. New nodes contain both the new admission and the new consensus, so it does not separate those two either.
-  The test with a machine that is starved on purpose remains to be done.
+  [A later test with a machine that was starved on purpose](starved-quorum.md) found no regression either.
 
 ## Open
 

@@ -1,6 +1,7 @@
 //! Faults after which appends stay slow or stop. Every duration here is simulated.
 
 use std::path::Path;
+use std::time::Duration;
 
 use nuvale_bench::faults::FaultSchedule;
 use nuvale_bench::workload::Workload;
@@ -60,6 +61,22 @@ fn two_returning_nodes_of_7_disturb_no_append() {
 #[test]
 fn ten_returning_nodes_of_31_catch_up_within_their_absence_and_disturb_no_append() {
     expect_failure(is_return_smooth(&run_absence(31)));
+}
+
+/// At a tenth of the peak, one node's work takes 60 times as long, which only a quorum that needs it notices.
+#[test]
+fn known_issue_a_starved_node_fails_no_append_while_two_others_are_down() {
+    let steps = [
+        r#"at_s = 1, action = "slow", cpu_factor = 60, nodes = ["leader+2"]"#,
+        r#"at_s = 2, action = "kill", nodes = ["leader+4", "leader+5"], duration_s = 3"#,
+    ];
+    let count_failed_appends = |steps: &[&str], duration_s| {
+        let simulation = build_simulation("lan", 7, 0.1, duration_s, steps);
+        let report = run_simulation(Simulation { timeout: Duration::from_secs(2), ..simulation });
+        report.clients.total.failed_count
+    };
+    assert_eq!(count_failed_appends(&steps[..1], 3.0), 0);
+    expect_failure(count_failed_appends(&steps, 5.0) == 0);
 }
 
 #[test]
