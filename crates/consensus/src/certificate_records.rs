@@ -31,6 +31,11 @@ impl CertificateRecords {
         self.unlogged_commit_at = (!is_logged).then_some(now);
     }
 
+    /// Returns whether the log lacks the newest commit, whose certificate the caller then logs.
+    pub fn take_unlogged_commit(&mut self) -> bool {
+        self.unlogged_commit_at.take().is_some()
+    }
+
     /// Called after a commit. Returns whether to log its certificate at once because it may end a
     /// short burst, so that an offline audit after a crash counts the entries just acknowledged.
     pub fn poll_burst_end(

@@ -19,12 +19,11 @@ const MAX_CACHED_BYTES: usize = 48 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PageCertificates {
-    /// That of the epoch's last committed block, if the page reaches it.
-    Last,
-    /// Also those that the log has between the blocks. They give the peer's later receipts the time
-    /// of their entries, and cost further reads.
+    /// That of the epoch's last committed block, if the page reaches it, and those that the log has between the
+    /// blocks. They give the peer's later receipts the time of their entries, and cost further reads.
     Logged,
-    /// Like `Logged`, for a page that starts before a lost block, whose damage may extend to the certificates.
+    /// Like `Logged`, without the damaged ones: for catch-up, which a quorum may wait for, and for a page that
+    /// starts before a lost block, whose damage may extend to the certificates.
     Undamaged,
     /// The peer repairs its log and knows the digests, so the blocks need not be committed here.
     Unneeded,
@@ -54,10 +53,17 @@ impl StoredBlocks {
 
     /// Answers a `Message::FetchCommitted`.
     pub fn serve_page(&self, peer: NodeId, epoch: Epoch, request: PageRequest) {
-        self.spawn_read(peer, epoch, request, PageCertificates::Last, move |peers, page| {
-            let message = Message::CommittedPage(page);
-            peers.send_message(Recipients::One(peer), &Envelope { epoch, message });
-        });
+        self.spawn_read(
+            peer,
+            epoch,
+            request,
+            PageCertificates::Undamaged,
+            move |peers, mut page| {
+                page.remove_close_certificates();
+                let message = Message::CommittedPage(page);
+                peers.send_message(Recipients::One(peer), &Envelope { epoch, message });
+            },
+        );
     }
 
     /// Reads on a background thread. The page is unavailable while `peer` has its limit of reads in progress.
@@ -106,8 +112,7 @@ impl StoredBlocks {
             stored.blocks.extend(self.ledger.read_block_after_epoch_end(epoch, height)?);
         }
         let mut certificates = Vec::new();
-        let has_logged =
-            matches!(selection, PageCertificates::Logged | PageCertificates::Undamaged);
+        let has_logged = selection != PageCertificates::Unneeded;
         for index in (0..stored.blocks.len()).filter(|_| has_logged) {
             match self.ledger.get_reader().read_certificates_in_page(&stored, index) {
                 Err(error) if is_damage(&error) && index > 0 => {

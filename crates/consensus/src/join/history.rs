@@ -95,7 +95,7 @@ impl HistoryFetcher {
     }
 
     fn execute_commit(&mut self, fetched: FetchedCommit) -> Result<Commit, FalseSnapshotError> {
-        let FetchedCommit { blocks, certificate } = fetched;
+        let FetchedCommit { blocks, certificate, .. } = fetched;
         let target_index = blocks.iter().position(|full_block| {
             let header = &full_block.block.header;
             (header.epoch, header.height) == (self.target.epoch, self.target.height)

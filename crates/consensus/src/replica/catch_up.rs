@@ -52,7 +52,8 @@ impl Replica {
     }
 
     /// The blocks bypass the pending blocks and the pool, so nothing can evict them.
-    fn apply_fetched_commit(&mut self, FetchedCommit { blocks, certificate }: FetchedCommit) {
+    fn apply_fetched_commit(&mut self, commit: FetchedCommit) {
+        let FetchedCommit { blocks, certificate, is_justification } = commit;
         // C5: only its proof commits a recovery block.
         for full_block in blocks.into_iter().filter(|it| !it.block.header.is_recovery()) {
             let (chain, key) = (self.core.chain(), get_key(full_block.id));
@@ -72,6 +73,10 @@ impl Replica {
         }
         if certificate.header.epoch == self.config.epoch() && !certificate.header.is_recovery() {
             self.accept_certificate(certificate, false);
+            // The next certificate replaces it at once, and may be dated after an outage.
+            if !is_justification && self.certificate_records.take_unlogged_commit() {
+                self.core.log_certificate(&mut self.environment.outbox);
+            }
         }
     }
 }

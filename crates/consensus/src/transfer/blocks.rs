@@ -23,6 +23,8 @@ use crate::core::remove_below;
 /// How much may follow a block that does not continue its predecessor, before a certificate has shown
 /// which of the two is wrong.
 const MAX_UNLINKED_BYTES: usize = 128 << 20;
+/// A receipt's time may be this much later than that of its entry's first certificate.
+const CERTIFICATE_PERIOD_MS: u64 = 250;
 
 /// Both variants have the same encoding. Decoding hashes the payloads, which a sender omits and a
 /// recipient's transport does off the consensus thread.
@@ -137,6 +139,14 @@ impl BlockPage {
         Self { page, certificates: Vec::from_iter(certificate) }
     }
 
+    /// Keeps the last certificate of each [`CERTIFICATE_PERIOD_MS`], because catch-up verifies them on the consensus
+    /// thread. The periods are fixed, so a copy of a copy loses no more.
+    pub fn remove_close_certificates(&mut self) {
+        self.certificates.reverse();
+        self.certificates.dedup_by_key(|it| it.header.timestamp_ms / CERTIFICATE_PERIOD_MS);
+        self.certificates.reverse();
+    }
+
     /// The blocks that the page has whole.
     pub fn get_blocks(&self) -> &[PageBlock] {
         match &self.page.content {
@@ -172,6 +182,8 @@ impl BlockPage {
 pub(crate) struct FetchedCommit {
     pub blocks: Vec<Arc<FullBlock>>,
     pub certificate: VerifiedCertificate,
+    /// Whether `certificate` is from a later block, which carries it into the log.
+    pub is_justification: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -186,7 +198,8 @@ pub(crate) struct BlockFetcher {
     uncommitted: Vec<(NodeId, Arc<FullBlock>)>,
     /// The bytes since the first of `uncommitted` that does not continue its predecessor.
     unlinked_bytes: usize,
-    certificates: BTreeMap<Height, VerifiedCertificate>,
+    /// By the height that each commits, with [`FetchedCommit::is_justification`].
+    certificates: BTreeMap<Height, (VerifiedCertificate, bool)>,
 }
 
 impl BlockFetcher {
@@ -239,11 +252,12 @@ impl BlockFetcher {
         let result =
             page.certificates.into_iter().take(2 * MAX_PAGE_ITEMS).try_for_each(|certificate| {
                 let height = certificate.get_claim(&self.committee)?.1.height;
-                if (self.tip.height.next()..end_height).contains(&height)
-                    && !self.certificates.contains_key(&height)
-                {
+                let is_earliest = (self.certificates.get(&height)).is_none_or(|(known, _)| {
+                    certificate.header.timestamp_ms < known.header.timestamp_ms
+                });
+                if (self.tip.height.next()..end_height).contains(&height) && is_earliest {
                     let verified = Arc::unwrap_or_clone(certificate).verify(&self.committee)?;
-                    self.certificates.insert(height, verified);
+                    self.certificates.insert(height, (verified, false));
                 }
                 Ok(())
             });
@@ -268,8 +282,9 @@ impl BlockFetcher {
     }
 
     fn take_commit(&mut self) -> Option<FetchedCommit> {
-        let certificate = self.certificates.first_key_value()?.1.clone();
-        Some(FetchedCommit { blocks: self.take_chain(certificate.committed_block())?, certificate })
+        let (certificate, is_justification) = self.certificates.first_key_value()?.1.clone();
+        let blocks = self.take_chain(certificate.committed_block())?;
+        Some(FetchedCommit { blocks, certificate, is_justification })
     }
 
     /// Follows the digests down from `committed`, which is above the tip. A block that is not on that chain
@@ -345,7 +360,7 @@ impl BlockFetcher {
                     .verify_with(&self.committee, &mut known_votes)?;
                 let height = certificate.committed_block().height;
                 if height > self.tip.height {
-                    self.certificates.entry(height).or_insert(certificate);
+                    self.certificates.entry(height).or_insert((certificate, true));
                 }
                 Ok(())
             }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use nuvale_consensus::{
@@ -155,6 +156,23 @@ pub(crate) struct Disk {
 impl Disk {
     pub fn get_records(&self) -> &[LogRecord] {
         &self.records
+    }
+
+    /// The certificate records whose headers have one of `heights`, also those of the history.
+    pub fn iter_certificates(
+        &self,
+        epoch: Epoch,
+        heights: Range<Height>,
+    ) -> impl Iterator<Item = Arc<Certificate>> {
+        let records = self.history.iter().flat_map(|it| &it.records).chain(&self.records);
+        records.filter_map(move |record| match record {
+            LogRecord::Certificate(it)
+                if it.header.epoch == epoch && heights.contains(&it.header.height) =>
+            {
+                Some(it.clone())
+            }
+            _ => None,
+        })
     }
 
     pub fn get_record_count(&self) -> usize {

@@ -170,7 +170,11 @@ impl Host {
             height,
             request.get_item_count().min(max_count),
         );
-        BlockPage::from_blocks(request, &blocks, certificate)
+        let mut page = BlockPage::from_blocks(request, &blocks, None);
+        let heights = height..Height(height.0.saturating_add(blocks.len() as u64));
+        page.certificates.extend(self.disk.iter_certificates(epoch, heights).chain(certificate));
+        page.remove_close_certificates();
+        page
     }
 
     pub(super) fn handle_join_reply(
