@@ -1,6 +1,6 @@
 # Open limits of times and saved lists
 
-The first three have an argument that no design avoids them. No code was tried for the others, each of which has a test that is expected to fail.
+The first three have an argument that no design avoids them. The others have a test that is expected to fail.
 
 ## A list without its first and last lines
 
@@ -14,8 +14,8 @@ A list of 0.8.0 or earlier is the same case without an editor. Its middle lines 
 ## A fetched receipt is dated after an outage
 
 A faulty leader collects a quorum's votes, gives the certificate to the client alone, and stops. An outage follows. The honest voters have at most `quorum - 1` votes for that block, so they cannot form the certificate again, and the next one
-is dated after the outage. A fetched receipt needs some certificate, so no design gives it the original's time. Wiping the nodes that had the certificate leaves the same state. That case alone could be closed, by copying certificates with the blocks,
-so it stays a known issue. The receipt's claim stays true: the entry was recorded by then.
+is dated after the outage. A fetched receipt needs some certificate, so no design gives it the original's time. Wiping the nodes that had the certificate leaves the same state. That case [is fixed](bugs/bug-wiped-nodes-dated-a-receipt-after-an-outage.md), unless the server of the blocks withholds the certificate.
+The receipt's claim stays true: the entry was recorded by then.
 
 ## A block that commits after an outage keeps its time
 
@@ -36,11 +36,16 @@ Every later certificate proves an entry too. A client that reaches `f` nodes or 
 A second attempt, also on paper: the chain must hold in every honest case, or the last nodes of a disaster could serve no receipt. It is missing for an epoch's first block, across epochs, next to a loss, and on nodes of 0.8.0. At the peak
 it would also have hundreds of headers per group. And across an outage it proves nothing, by the argument above. The refusal would so cost true receipts, to exclude one that is true but late.
 
-Test: `known_issue_the_only_reachable_node_cannot_postdate_a_receipt`.
+Both attempts followed `parent`. [Following `prepared`](bugs/bug-only-reachable-node-postdated-a-receipt.md) fixes format version 3.
+
+It cannot apply before: a faulty node would pose as one of 0.8.0, which has no request for headers, and so the client would have to refuse the true receipts of those nodes too.
+
+Test: `known_issue_the_only_reachable_node_cannot_postdate_a_receipt_of_format_version_2`.
 
 ## Entries are dated ahead before an upgraded ledger's first close record
 
 Those blocks have the highest header time so far, because 0.7.0 exported that. Another definition would change those exports. Without an echo round, `k` faulty reports force a block that is dated ahead, so no rule for votes keeps it out.
 A leader could hold back entries until the first close record, but a faulty one would not, and its block would be forced as well.
+Honest nodes could admit no entry until then, but a member may send its entry to a faulty node. Only the member's client could wait for the close record, and a rolling upgrade would then stop its appends until the nodes can close. No code was tried.
 
 Test: `known_issue_faulty_nodes_date_no_entry_ahead_before_the_first_close_record`.

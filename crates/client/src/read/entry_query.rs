@@ -93,7 +93,7 @@ impl Query for EntryQuery {
             client.inspect_stream_page(origin, &page, request.max_count, self.choice);
         }
         if self.choice == CertificateChoice::Earliest {
-            client.confirm_receipt_times(origin, &mut page, request.max_count).await;
+            client.confirm_receipt_times(origin, &mut page, request.max_count).await?;
             client.check_fork()?;
         }
         Ok(page)

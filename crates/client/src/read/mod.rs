@@ -9,6 +9,7 @@
 //! | [`entry_query`] | Sequence number | [`ReceiptReader`], [`MemberReader`] | [`stream_head`], or [`sequence_search`] |
 //! | [`selection_query`] | Position, with gaps | [`SelectionReader`] | As for [`leaf_query`] |
 
+mod anchor_check;
 mod cutoff;
 mod entry_query;
 mod export;

@@ -34,7 +34,7 @@ impl Client {
             let positions = &positions[..entries.len()];
             let read_copy = |node: Node| node.read_own_entries(member_id, positions);
             Box::pin(self.confirm_page_times(origin, &mut entries, requested_count, read_copy))
-                .await;
+                .await?;
         }
         self.check_fork()?;
         Ok(entries)

@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use nuvale_flow::{StreamQuery, get_queue_cost};
 use nuvale_types::{Certificate, NodeId, Position, Receipt};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::entry_query::CertificateChoice;
 use super::page_length::is_short_page;
@@ -17,7 +18,7 @@ use crate::client::Node;
 use crate::clock::read_time;
 use crate::confirmation_state::ReachabilityProbe;
 use crate::quorum::AnswerLength;
-use crate::{Client, CommittedEntry, NodeError};
+use crate::{Client, CommittedEntry, Error, NodeError};
 
 /// A certificate is this close to its entry's block time, unless an outage interrupted the append.
 pub(super) const MAX_CERTIFICATE_DELAY: Duration = Duration::from_secs(1);
@@ -29,6 +30,9 @@ const MAX_COPIED_BYTES: usize = 64 << 10;
 
 /// Nodes that are only slow to send a page answer a probe within this time.
 const MIN_SILENCE_DURATION: Duration = Duration::from_secs(1);
+
+/// Between two attempts to confirm a page that starts with a postdated receipt.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A proved entry of a page.
 pub(crate) trait CertifiedEntry: Send + Sync {
@@ -81,11 +85,11 @@ impl Client {
         origin: NodeId,
         entries: &mut Vec<CommittedEntry>,
         requested_count: u64,
-    ) {
+    ) -> Result<(), Error> {
         let max_count = entries.len() as u64;
         let is_proved =
             max_count == requested_count && entries.iter().all(|entry| entry.proof.is_timely);
-        let Some(first) = entries.first().filter(|_| !is_proved) else { return };
+        let Some(first) = entries.first().filter(|_| !is_proved) else { return Ok(()) };
         let (stream, query) =
             (first.stream(), StreamQuery::Range { from_sequence: first.sequence, max_count });
         let read_copy = |node: Node| node.read_stream(stream, query, CertificateChoice::Earliest);
@@ -93,19 +97,65 @@ impl Client {
     }
 
     /// Gives `entries`, which `origin` sent, certificates that are close to their block times or as early
-    /// as an honest node's. It may keep only a part of them. In an outage that leaves at most
-    /// `max_faulty` nodes, they stay as they are. `read_copy` returns the first of the same entries from another node.
+    /// as an honest node's. It may keep only a part of them. While at most `max_faulty` nodes are reachable,
+    /// linked headers must prove their times. `read_copy` returns the first of the same entries from another node.
     pub(super) async fn confirm_page_times<T: CertifiedEntry, Page>(
         &self,
         origin: NodeId,
         entries: &mut Vec<T>,
         requested_count: u64,
         read_copy: impl Fn(Node) -> Page,
-    ) where
+    ) -> Result<(), Error>
+    where
+        Page: Future<Output = Result<Vec<T>, NodeError>>,
+    {
+        let deadline = Instant::now() + self.0.options.timeout;
+        while !self.compare_page_times(origin, entries, requested_count, &read_copy).await {
+            let timely_count = self.count_timely_entries(entries).boxed().await?;
+            let Some(first) = entries.first().filter(|_| timely_count == 0) else {
+                entries.truncate(timely_count);
+                break;
+            };
+            let cause = NodeError::from_violation(format!(
+                "the blocks have an earlier certificate of position {}, and no other node has sent it",
+                first.get_position()
+            ));
+            self.0.router.record_slow_node(origin, read_time());
+            if Instant::now() >= deadline {
+                return Err(self.build_timeout_error(origin, cause));
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Counts up to the first entry whose certificate is much later than one that the blocks carry.
+    async fn count_timely_entries(&self, entries: &[impl CertifiedEntry]) -> Result<usize, Error> {
+        let mut timely_count = 0;
+        while let Some(first) = entries.get(timely_count)
+            && let header = first.get_certificate().header
+            && self.is_close_to_anchors(header, first.get_position()).await?
+        {
+            let remaining = entries[timely_count..].iter();
+            timely_count +=
+                remaining.take_while(|it| it.get_certificate().header == header).count();
+        }
+        Ok(timely_count)
+    }
+
+    /// Returns whether `max_faulty` further nodes have confirmed the times.
+    async fn compare_page_times<T: CertifiedEntry, Page>(
+        &self,
+        origin: NodeId,
+        entries: &mut Vec<T>,
+        requested_count: u64,
+        read_copy: &impl Fn(Node) -> Page,
+    ) -> bool
+    where
         Page: Future<Output = Result<Vec<T>, NodeError>>,
     {
         if self.are_other_nodes_silent().await {
-            return;
+            return false;
         }
         let confirm = Box::pin(async {
             // In an archive, block times cost a node more than the page does.
@@ -114,17 +164,14 @@ impl Client {
                 || entries.iter().map(|entry| get_queue_cost(entry.get_payload())).sum::<usize>()
                     < MAX_COPIED_BYTES;
             let is_unavailable = self.0.confirmation.lock().is_unavailable;
-            if prefers_copies && is_short_page(entries.len(), payload_bytes)
+            let needs_copies = prefers_copies && is_short_page(entries.len(), payload_bytes)
                 || is_unavailable
-                || !self.are_certificates_timely(entries).await
-            {
-                self.adopt_earlier_certificates(origin, entries, &read_copy).await;
-            }
+                || !self.are_certificates_timely(entries).boxed().await;
+            !needs_copies || self.adopt_earlier_certificates(origin, entries, read_copy).await
         });
         let max_duration = MAX_CONFIRMATION_DURATION.min(self.0.options.timeout / 2);
-        if timeout(max_duration, confirm).await.is_err() {
-            self.start_reachability_probe(origin);
-        }
+        let result = timeout(max_duration, confirm).await;
+        result.inspect_err(|_| self.start_reachability_probe(origin)).unwrap_or(false)
     }
 
     /// Whether a probe has been waiting for `max_faulty` further nodes since [`MIN_SILENCE_DURATION`] ago.
@@ -177,12 +224,14 @@ impl Client {
         })
     }
 
+    /// Returns whether enough nodes have sent their copies.
     async fn adopt_earlier_certificates<T: CertifiedEntry, Page>(
         &self,
         origin: NodeId,
         entries: &mut Vec<T>,
         read_copy: &impl Fn(Node) -> Page,
-    ) where
+    ) -> bool
+    where
         Page: Future<Output = Result<Vec<T>, NodeError>>,
     {
         let max_count = entries.len() as u64;
@@ -230,6 +279,7 @@ impl Client {
             _ = pending_receiver.wait_for(BTreeSet::is_empty) => false,
         };
         self.0.confirmation.lock().is_unavailable = !is_confirmed;
+        is_confirmed
     }
 }
 

@@ -206,7 +206,7 @@ impl SelectionQuery {
             receipts.truncate(pairs.take_while(|(receipt, it)| receipt.position == **it).count());
             Ok(receipts)
         };
-        client.confirm_page_times(page.origin, &mut page.receipts, max_count, read_copy).await;
+        client.confirm_page_times(page.origin, &mut page.receipts, max_count, read_copy).await?;
         if page.receipts.len() < positions.len() {
             (page.end_position, page.is_at_tip) = (positions[page.receipts.len()].0, false);
         }

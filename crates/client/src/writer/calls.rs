@@ -177,7 +177,8 @@ impl Calls {
             if choice == CertificateChoice::Earliest {
                 node.client
                     .confirm_receipt_times(node.id, &mut entries, get_requested_count(query))
-                    .await;
+                    .await
+                    .map_err(|error| NodeError::Unavailable(error.to_string()))?;
             }
             Ok(CallEvent::Page(query, entries.into_iter().map(Into::into).collect(), duration))
         }));

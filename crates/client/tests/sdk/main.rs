@@ -21,6 +21,7 @@ mod page_limits;
 mod pinned_reads;
 mod read;
 mod runtime_shutdown;
+mod single_node_receipts;
 mod slow_transfers;
 mod subscriptions;
 mod thread_limit;

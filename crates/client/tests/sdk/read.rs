@@ -415,19 +415,6 @@ async fn one_node_cannot_postdate_a_receipt() {
 }
 
 #[tokio::test]
-async fn known_issue_the_only_reachable_node_cannot_postdate_a_receipt() {
-    let mock = MockCluster::start().await;
-    mock.lock_ledger().commit_entries(STREAM, &["early".into()]);
-    mock.lock_ledger().chain.timestamp_ms = 8000;
-    mock.lock_ledger().commit_entries(STREAM, &["late".into()]);
-    mock.set_behavior(0, Behavior::PostdateReceipts);
-    mock.close_genesis_listeners(1..4).await;
-    let result = mock.build_client().get_receipt(STREAM.stream_id, 0).await;
-    let is_postdated = result.is_ok_and(|it| it.unwrap().certificate.header.timestamp_ms > 0);
-    nuvale_test_support::expect_failure(!is_postdated);
-}
-
-#[tokio::test]
 async fn a_certificate_is_recorded_outside_a_runtime() {
     let (mock, mut certificates) = (MockCluster::start().await, Vec::new());
     for _ in 0..2 {

@@ -172,6 +172,14 @@ impl Ledger for Service {
         Ok(Response::new(times::get_block_times(call, &self.block_requester, request).await?))
     }
 
+    async fn list_prepared_headers(
+        &self,
+        request: Request<ListPreparedHeadersRequest>,
+    ) -> Reply<ListPreparedHeadersResponse> {
+        let call = Call::start(&self.served, &request)?;
+        Ok(Response::new(times::list_prepared_headers(call, request.into_inner()).await?))
+    }
+
     async fn get_cutoff(&self, request: Request<GetCutoffRequest>) -> Reply<GetCutoffResponse> {
         let call = Call::start(&self.served, &request)?;
         let (requester, request) = (&self.block_requester, request.into_inner());

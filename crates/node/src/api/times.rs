@@ -5,10 +5,10 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use nuvale_api::proto;
 use nuvale_consensus::Input;
-use nuvale_storage::BlockSpan;
+use nuvale_storage::{BlockSpan, LedgerReader};
 use nuvale_types::encoding::encode;
 use nuvale_types::limits::MAX_READ_LEAVES;
-use nuvale_types::{BlockTime, Cutoff, SigningKey};
+use nuvale_types::{BlockTime, Cutoff, Epoch, Height, Position, SigningKey};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tonic::Status;
@@ -213,6 +213,18 @@ pub async fn get_block_times(
     let convert_span =
         |BlockSpan { end_position, timestamp_ms }| proto::BlockSpan { end_position, timestamp_ms };
     Ok(proto::GetBlockTimesResponse { blocks: spans.into_iter().map(convert_span).collect() })
+}
+
+pub async fn list_prepared_headers(
+    call: Call,
+    request: proto::ListPreparedHeadersRequest,
+) -> Result<proto::ListPreparedHeadersResponse, Status> {
+    let (block, position) =
+        ((Epoch(request.epoch), Height(request.height)), Position(request.position));
+    let read = move |reader: LedgerReader<'_>| reader.list_prepared_headers(block, position);
+    let headers = call.read_ledger(MAX_RESPONSE_BYTES, read).await?;
+    let headers = headers.iter().map(|header| encode(header).into()).collect();
+    Ok(proto::ListPreparedHeadersResponse { headers })
 }
 
 /// T5.

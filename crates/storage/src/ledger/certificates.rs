@@ -17,6 +17,7 @@ use crate::{LogItem, LogOffset, RecordKind, StorageError};
 /// Entries whose blocks are of one view and at most this far apart share a certificate.
 const MAX_GROUP_DURATION_MS: u64 = 250;
 const MAX_ANCESTOR_COUNT: u64 = 8;
+const MAX_PREPARED_HEADER_COUNT: usize = 64;
 /// A node adds a vote and a few batch digests to a block. The header is as long as four such shares.
 const PREFIX_BYTES_PER_NODE: u32 = 192;
 
@@ -108,6 +109,26 @@ impl LedgerReader<'_> {
         };
         headers.reverse();
         Ok(headers)
+    }
+
+    /// The header of `block`, and then the `prepared` one of each while that is of the epoch and has `position`.
+    pub fn list_prepared_headers(
+        self,
+        (epoch, mut height): BlockKey,
+        position: Position,
+    ) -> Result<Vec<Header>, StorageError> {
+        let mut headers = Vec::new();
+        loop {
+            let header = self.get_first_header(epoch, height.0..height.0.saturating_add(1))?;
+            headers.push(header);
+            height = header.prepared.height;
+            if height == Height(0)
+                || header.prepared.checkpoint.size <= position.0
+                || headers.len() == MAX_PREPARED_HEADER_COUNT
+            {
+                return Ok(headers);
+            }
+        }
     }
 
     /// `block` has appended `position`.

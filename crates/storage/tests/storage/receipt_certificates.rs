@@ -2,8 +2,8 @@
 
 use nuvale_execution::LogRecord;
 use nuvale_storage::{RecordKind, StorageError};
-use nuvale_types::Position;
 use nuvale_types::encoding::encode;
+use nuvale_types::{Epoch, Height, Position};
 
 use crate::harness::{
     History, TestNode, build_options, build_records, build_stream, flip_bit, get_segment_path,
@@ -40,5 +40,24 @@ fn a_justification_needs_no_batch_and_a_damaged_one_is_reported() {
                 )
             }
         }
+    }
+}
+
+#[test]
+fn prepared_headers_end_at_the_entry_or_at_their_limit() {
+    let (directory, mut history) = (tempfile::tempdir().unwrap(), History::with_blocks(0));
+    (0..70).for_each(|_| history.add_entries(build_stream(0, 0), &["entry"]));
+    let mut node = TestNode::open(directory.path(), build_options());
+    node.commit(&history.commits);
+    let list_heights = |epoch, height, position| {
+        let (reader, block) = (node.storage.ledger.get_reader(), (Epoch(epoch), Height(height)));
+        let headers = reader.list_prepared_headers(block, Position(position)).ok()?;
+        Some(Vec::from_iter(headers.iter().map(|header| header.height.0)))
+    };
+    assert_eq!(list_heights(0, 5, 2), Some(vec![5, 4, 3]));
+    assert_eq!(list_heights(0, 2, 0), Some(vec![2, 1]));
+    assert_eq!(list_heights(0, 70, 0), Some(Vec::from_iter((7..=70).rev())));
+    for (epoch, height) in [(0, 0), (0, 71), (0, u64::MAX), (1, 1), (u64::MAX, 1)] {
+        assert_eq!(list_heights(epoch, height, 0), None, "block {height} of epoch {epoch}");
     }
 }

@@ -194,12 +194,16 @@ impl MockLedger {
         let certify_run = |run| {
             let group = self.certify_run(run);
             let header = decode::<Certificate>(&group.certificate).unwrap().header;
-            let parent = self.blocks.get((header.height.0 as usize).wrapping_sub(2));
-            let parent =
-                parent.map(|it| encode(&decode::<Block>(&it.block).unwrap().header).into());
+            let parent = self.find_header(header.height.0 - 1).map(|it| encode(&it).into());
             proto::CertifiedGroup { ancestor_headers: Vec::from_iter(parent), ..group }
         };
         runs.iter().map(certify_run).collect()
+    }
+
+    /// Of epoch 0.
+    pub fn find_header(&self, height: u64) -> Option<Header> {
+        let block = self.blocks.get((height as usize).checked_sub(1)?)?;
+        Some(decode::<Block>(&block.block).unwrap().header)
     }
 
     pub fn encode_certificate(&self) -> Bytes {

@@ -361,6 +361,15 @@ impl Ledger for MockService {
         Ok(Response::new(GetBlockTimesResponse { blocks }))
     }
 
+    async fn list_prepared_headers(
+        &self,
+        request: Request<ListPreparedHeadersRequest>,
+    ) -> Answer<ListPreparedHeadersResponse> {
+        let header = self.get_ledger()?.lock().find_header(request.get_ref().height);
+        let headers = header.iter().map(|header| encode(header).into()).collect();
+        Ok(Response::new(ListPreparedHeadersResponse { headers }))
+    }
+
     /// Every leaf is before the cutoff. A corrupt node signs an earlier size.
     async fn get_cutoff(&self, request: Request<GetCutoffRequest>) -> Answer<GetCutoffResponse> {
         let state = self.get_ledger()?.lock().chain.state.clone();
