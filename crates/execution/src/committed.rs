@@ -5,6 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use nuvale_types::encoding::{decode_prefix, encode, encode_into};
+use nuvale_types::envelope::KEYED_STREAM_ID;
 use nuvale_types::merkle::Frontier;
 use nuvale_types::{
     BlockRef, Certificate, Committee, Epoch, EpochChain, EpochProof, Height, KeyedStreams,
@@ -66,6 +67,12 @@ impl StreamTable {
     /// In ascending order.
     pub fn iter_heads(&self) -> impl Iterator<Item = (StreamKey, StreamHead)> + '_ {
         self.heads.iter().map(|(stream, head)| (stream, *head))
+    }
+
+    /// Whether an entry is on a stream whose idempotency keys count or have counted. `committee` is the newest.
+    pub fn may_have_keys(&self, committee: &Committee) -> bool {
+        let mut stream_ids = self.iter_heads().map(|(stream, _)| stream.stream_id);
+        stream_ids.any(|id| id == KEYED_STREAM_ID || committee.is_keyed_stream(id))
     }
 
     pub fn apply_block(&mut self, block: &ExecutedBlock) {

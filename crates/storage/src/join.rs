@@ -88,7 +88,12 @@ pub(crate) fn open_stores(
         let store = replayed.start_threads(lock.clone(), history, role, send_count)?;
         let (target, target_block) =
             (snapshot.state().compute_history_id(), snapshot.state().tip());
-        history = Some(History { ledger: store.ledger.clone(), snapshot });
+        // J6: the stream heads of a `resume` may be false.
+        let state = snapshot.state();
+        let is_keyless =
+            !next_part.is_inserted() && !state.streams().may_have_keys(state.committee());
+        let keyless_size = if is_keyless { target.size } else { 0 };
+        history = Some(History { ledger: store.ledger.clone(), snapshot, keyless_size });
         let record_count = 0;
         writers.push(HistoryWriter {
             store,

@@ -18,6 +18,8 @@ pub(crate) struct History {
     /// The previous part of the log, with any history of its own. It ends a few blocks above the snapshot once it is complete.
     pub ledger: Arc<Ledger>,
     pub snapshot: JoinSnapshot,
+    /// I1: no idempotency key precedes this position, by the snapshot's stream heads.
+    pub keyless_size: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

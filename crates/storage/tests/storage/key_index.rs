@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use nuvale_execution::fixtures::ChainBuilder;
 use nuvale_storage::KeyOutcome::{self, Absent, Unknown, Used};
-use nuvale_storage::{PageIo, StorageOptions};
+use nuvale_storage::{PageIo, StorageOptions, install_join_snapshot};
 use nuvale_types::envelope::KeyDigest;
 use nuvale_types::{Committee, Envelope, FormatVersion, KeyedStreams, MemberId, Position};
 use parking_lot::Mutex;
 
 use crate::envelopes::{add_keyed_entries, build_dated_keys, build_flushing_options};
 use crate::harness::*;
+use crate::join::build_snapshot;
 
 pub fn look_up_key(node: &TestNode, member_id: u32, key: &str) -> KeyOutcome {
     let (member_id, reader) = (MemberId(member_id), node.storage.ledger.get_reader());
@@ -84,6 +85,28 @@ fn keys_count_on_the_keyed_streams_of_each_format_version() {
         wait_for_outcome(&node, 0, "second", Used(Position(size + 1)));
         wait_for_outcome(&node, 0, "numbered", Absent);
         wait_for_outcome(&node, 1, "second", Absent);
+    }
+}
+
+#[test]
+fn a_join_needs_the_history_for_lookups_only_if_its_snapshot_has_a_keyed_stream() {
+    let mut history = History::with_blocks(5);
+    let (keyless_count, position) = (history.commits.len(), history.leaves.len() as u64);
+    add_keyed_entries(&mut history, 0, "first", 1);
+    history.add_blocks(2);
+    for commit_count in [keyless_count, keyless_count + 1] {
+        let directory = tempfile::tempdir().unwrap();
+        install_join_snapshot(directory.path(), &build_snapshot(&history, commit_count)).unwrap();
+        let mut node = TestNode::open(directory.path(), build_options());
+        node.commit(&history.commits[commit_count..]);
+        let unindexed_count = node.storage.ledger.get_status().unindexed_entry_count;
+        let outcomes = ["first", "new"].map(|key| look_up_key(&node, 0, key));
+        match commit_count == keyless_count {
+            true => {
+                assert_eq!((outcomes, unindexed_count), ([Used(Position(position)), Absent], 0))
+            }
+            false => assert_eq!((outcomes, unindexed_count), ([Unknown; 2], position + 1)),
+        }
     }
 }
 

@@ -89,7 +89,8 @@ impl Ledger {
     pub(super) fn get_retention_start(&self) -> u64 {
         let envelope_start =
             self.keys.backlog.get_format().find_start().map_or(u64::MAX, |it| it.0);
-        self.keys.retention.read().start.max(envelope_start)
+        let keyless_size = self.history.as_ref().map_or(0, |history| history.keyless_size);
+        self.keys.retention.read().start.max(envelope_start).max(keyless_size)
     }
 
     /// Reads the blocks that follow the last sample. Only one thread calls it, once the runs are loaded.
