@@ -10,7 +10,8 @@
 
 **Rejected:** Requiring that the verified copies be those of voters. That would refuse safe removals in ledgers without keys.
 
-**What remains:** A recovery plan cannot wait for an index. If fewer than `max_faulty + 1` of its voters have one, keyed appends resume only once enough new nodes have the history, which arrives oldest first. A node executes blocks in order, so fetching the last days first needs an attested snapshot from before them, which no node keeps. Copying an index from a peer would let one faulty node hide a key. Neither was built. Commit ee9127e5 has a test of it that was expected to fail. It passed in one of three runs, probably because a new node can catch up by blocks instead of joining, so it is removed until it forces the join.
+**What remains:** A recovery plan cannot wait for an index. If fewer than `max_faulty + 1` of its voters have one, keyed appends resume only once enough new nodes have the history, which arrives oldest first. A node executes blocks in order, so fetching the last days first needs an attested snapshot from before them, which no node keeps. Copying an index from a peer would let one faulty node hide a key. Neither was built. The plan's key window does not help, because it has only the last 2.8 million keys. A digest of all live keys in the reports would let a new node verify a copied index, but nodes expire keys at different positions, and the stop would only be shorter.
+`recovery plan` now warns. `keyed_appends_resume_after_a_recovery_before_the_new_nodes_have_the_history` is expected to fail. Its first version passed in one of three runs, because a new node could fetch 20 MB of blocks before it had a snapshot. It now throttles the survivor's link until each new node has joined.
 
 **Cost:** One request per node and check, and one field of `ChallengeHistoryResponse`. A node of release 0.8.0 omits it, and counts as having its index.
 

@@ -32,6 +32,22 @@ pub(crate) fn find_lost_history(
     build_loss(survivors, epochs, gaps, end, max_false_count)
 }
 
+/// The voting nodes of `next` whose reports lack no history that another remaining node has. `header` is the plan's.
+pub(crate) fn list_voters_with_history(
+    survivors: &Survivors<'_>,
+    next: &Configuration,
+    header: &Header,
+) -> Vec<u16> {
+    let bounds = (Epoch(0), Height(1))..(header.epoch, header.height);
+    let find_gaps = |node_id| Some(list_gaps(&survivors.reports.get(&node_id)?.value, None));
+    let lost =
+        find_common_gaps(&bounds, next.iter_all_nodes().filter_map(|node| find_gaps(node.id)));
+    let has_history = |node_id: &NodeId| {
+        find_gaps(*node_id).is_some_and(|gaps| find_common_gaps(&bounds, [gaps]) == lost)
+    };
+    next.nodes.iter().map(|node| node.id).filter(has_history).map(|node_id| node_id.0).collect()
+}
+
 /// J5: a survivor that `next` removes may have the only intact copy of each block that it holds and that no
 /// remaining node has read. `header` is the plan's.
 pub(crate) fn check_removed_copies(

@@ -7,7 +7,9 @@ use nuvale_types::{
 };
 
 use crate::keys::{check_dropped_keys, check_promoted_counters, check_retired_keys};
-use crate::lost_history::{check_removed_copies, describe_loss, find_lost_history};
+use crate::lost_history::{
+    check_removed_copies, describe_loss, find_lost_history, list_voters_with_history,
+};
 use crate::revocations::check_revocations;
 use crate::survivors::Survivors;
 use crate::{
@@ -63,6 +65,12 @@ pub enum Warning {
     UnprovedTail(UnprovedTail),
     #[error("{0}")]
     LostHistory(String),
+    #[error(
+        "appends with idempotency keys stop until max_faulty + 1 = {expected} voting nodes have the whole \
+         history, and the reports show it only on nodes {node_ids:?}. To shorten that stop, keep more survivors as \
+         voting nodes, or promote standby nodes"
+    )]
+    TooFewKeyIndexes { node_ids: Vec<u16>, expected: usize },
 }
 
 /// The result depends only on the arguments, so every operator gets the same plan.
@@ -155,6 +163,12 @@ pub fn plan_recovery(
                 return Err(Refusal::LostHistory(description));
             }
             warnings.push(Warning::LostHistory(description));
+        }
+        let node_ids = list_voters_with_history(&survivors, &next, &recovery.header);
+        let expected = usize::from(next.max_faulty) + 1;
+        // I1: without a keyed stream, a new node answers lookups without the history.
+        if node_ids.len() < expected && chain.compute_heads().may_have_keys(epochs.current()) {
+            warnings.push(Warning::TooFewKeyIndexes { node_ids, expected });
         }
     }
     Ok(Plan {
