@@ -65,4 +65,6 @@ pub use self::resources::{FaultInjector, NodeOptions, fetch_counter, get_restore
 pub use self::security::{format_blocked_keys, get_blocked_key_file, read_blocked_keys};
 pub use self::settings::NodeSettings;
 pub use self::startup::{NodeExit, run_node};
-pub use crate::recovery_files::{get_received_epoch_file, read_carried_blocks};
+pub use crate::recovery_files::{
+    check_history_is_kept, get_received_epoch_file, read_carried_blocks,
+};

@@ -8,18 +8,17 @@ use nuvale_execution::{
 use nuvale_types::merkle::{Frontier, SubtreeSource};
 use nuvale_types::{BlockRef, Epoch, Height};
 
-use super::{Holdings, Ledger};
+use super::Ledger;
 use crate::StorageError;
 
 impl Ledger {
-    /// `holdings` are from [`Ledger::scan_holdings`], and `state` is the committed one. A boundary that is
+    /// `missing_blocks` are ascending and disjoint, and `state` is the committed one. A boundary that is
     /// unreadable too is left out, so a loss then extends to the next one.
     pub fn build_history_report(
         &self,
-        holdings: &Holdings,
+        missing_blocks: Vec<Range<BlockKey>>,
         state: &CommittedState,
     ) -> HistoryReport {
-        let missing_blocks = holdings.list_unreadable_blocks();
         let mut boundaries = Vec::new();
         for blocks in &missing_blocks {
             let before = self.find_block_before(blocks.start);

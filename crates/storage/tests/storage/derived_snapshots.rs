@@ -31,7 +31,10 @@ pub fn assert_derived_snapshot(
     paths.iter().for_each(|path| flip_bit(path, 100));
     let node = TestNode::open(directory.path(), build_options());
     let (ledger, state) = (&node.storage.ledger, &node.storage.recovered.state);
-    let report = ledger.build_history_report(&ledger.scan_holdings(Default::default()), state);
+    let report = ledger.build_history_report(
+        ledger.scan_holdings(Default::default()).list_unreadable_blocks(),
+        state,
+    );
     let resume = report.boundaries.iter().find(|it| it.snapshot.is_some()).unwrap();
     assert!(resume.verify_proof(state.epochs()).unwrap().is_some());
     let mut false_resume = resume.clone();

@@ -2,15 +2,19 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
 use nuvale_api::epoch_file::{extend_from_file, get_epoch_file, read_epochs};
 use nuvale_api::files::{create_file, read_cluster_file, read_key_file, read_toml_file};
-use nuvale_execution::{CommittedState, FullBlock, HistoryReport, RECENT_BLOCK_COUNT};
+use nuvale_execution::{
+    BlockKey, CommittedState, FullBlock, HistoryReport, RECENT_BLOCK_COUNT, merge_ranges,
+};
 use nuvale_node::{
-    NodeSettings, SignedLosses, StoredWitness, get_received_epoch_file, get_restore_marker_file,
+    NodeSettings, SignedLosses, StoredWitness, check_history_is_kept, get_received_epoch_file,
+    get_restore_marker_file,
 };
 use nuvale_recovery::{Survivor, UnprovedLog, build_report, format_ranges};
 use nuvale_storage::{
@@ -73,6 +77,7 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
             "its log was replayed past a signed loss, and it has not joined since".into(),
         )
     });
+    let dropped_blocks = find_dropped_history(&cluster_file, &storage, node_id);
     let Storage { recovered, ledger, .. } = storage;
     let (counter, attachments) =
         load_counter(location, enclave_socket.as_deref(), recovered.state.epochs())?;
@@ -91,7 +96,7 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
     let committed_count = committed_blocks.len();
     let max_tail_bytes = if *verify_history { u64::MAX } else { TAIL_BYTES };
     let scan = HistoryScan { reads_archive: !skip_archive, max_tail_bytes, ..Default::default() };
-    let missing_history = scan_history(&ledger, &recovered.state, node_id, scan);
+    let missing_history = scan_history(&ledger, &recovered.state, node_id, scan, dropped_blocks);
     let (report, cause) = build_report(Survivor {
         node_id,
         host_key: host_key.public_key(),
@@ -138,12 +143,29 @@ fn read_later_proofs(
         .concat())
 }
 
+/// J4: the blocks up to the end of the last part that is of another branch. The node serves none of them.
+fn find_dropped_history(
+    cluster_file: &Path,
+    storage: &Storage,
+    node_id: NodeId,
+) -> Option<Range<BlockKey>> {
+    storage.history.iter().rev().find_map(|part| {
+        let error = check_history_is_kept(cluster_file, storage.recovered.state.epochs(), part).err()?;
+        print_progress(format_args!(
+            "warning: the report lists the positions of node {node_id} below {} as missing, because {error}",
+            part.target().size
+        ));
+        Some((Epoch(0), Height(1))..part.get_missing_blocks().end)
+    })
+}
+
 /// Also warns of missing positions.
 fn scan_history(
     ledger: &Ledger,
     state: &CommittedState,
     node_id: NodeId,
     scan: HistoryScan<'_>,
+    dropped_blocks: Option<Range<BlockKey>>,
 ) -> HistoryReport {
     let progress = start_progress_counter("bytes of history read");
     let record_progress = &|byte_count| progress.inc(byte_count as u64);
@@ -162,7 +184,9 @@ fn scan_history(
         ));
     }
     let has_unread_blocks = ledger.exceeds_scanned_tail(scan);
-    HistoryReport { has_unread_blocks, ..ledger.build_history_report(&holdings, state) }
+    let missing_blocks =
+        merge_ranges(holdings.list_unreadable_blocks().into_iter().chain(dropped_blocks));
+    HistoryReport { has_unread_blocks, ..ledger.build_history_report(missing_blocks, state) }
 }
 
 /// R2, R5: a restored or damaged log may lack blocks that the node has voted for, whatever its counter says.

@@ -1,5 +1,8 @@
 //! Clusters whose archives are unreachable.
 
+use nuvale_recovery::SurvivorReport;
+use nuvale_types::{Committee, Epoch, Height};
+
 use super::*;
 use crate::reconfiguration::disaster::format_export;
 
@@ -266,4 +269,14 @@ async fn a_backup_of_a_dropped_epoch_does_not_become_the_history_of_a_join_witho
     .await;
     fs::rename(path.with_extension("unmounted"), &path).unwrap();
     cluster.wait_for_log(NODE, "of another branch than the ledger's").await;
+
+    // A plan must not count that history as a copy.
+    cluster.kill_all_nodes();
+    cluster.run_as_operator(&format_export(NODE)).await;
+    let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();
+    let bytes = fs::read(cluster.resolve_path(&format!("{NODE}.report"))).unwrap();
+    let report = SurvivorReport::decode(bytes, &genesis).unwrap();
+    let missing_blocks = &report.missing_history.missing_blocks;
+    let first_block = (Epoch(1), Height(1));
+    assert!(missing_blocks.iter().any(|it| it.contains(&first_block)), "{missing_blocks:?}");
 }
