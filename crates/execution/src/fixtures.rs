@@ -185,6 +185,11 @@ fn sign_block(
 impl ChainBuilder {
     /// The epochs after a recovery that keeps the committed blocks, and whose tail is unproved.
     pub fn build_recovered_epochs(&self) -> EpochChain {
+        self.build_epochs_with_certified_size(self.state.tip().checkpoint.size)
+    }
+
+    /// Like [`ChainBuilder::build_recovered_epochs`], and no certificate covers the entries from `certified_size` on.
+    pub fn build_epochs_with_certified_size(&self, certified_size: u64) -> EpochChain {
         let committee = self.state.committee();
         let record = sign_configuration_record(committee, committee.configuration().clone());
         let batch = self.build_batch(Vec::new(), vec![ControlRecord::Configuration(record.into())]);
@@ -193,6 +198,7 @@ impl ChainBuilder {
         let (record, proof) = (seal.record.clone(), seal.inclusion_proof.clone());
         let mut plan = RecoveryPlan::new(committee, self.state.tip(), record, proof, checkpoint);
         plan.mark_unproved_tail();
+        plan.set_certified_size(certified_size);
         let operator_ids = committee.configuration().operators.iter().map(|operator| operator.id);
         let signatures =
             Vec::from_iter(operator_ids.map(|id| plan.sign(id, &derive_operator_key(id))));

@@ -167,8 +167,10 @@ impl SignedLosses {
         epochs: &EpochChain,
     ) -> anyhow::Result<Digest> {
         loss.verify(epochs)?;
-        let find_tip =
-            |index| loss.decode_snapshot(index, epochs).map(|it| it.state().get_branch_tip());
+        let find_tip = |index| {
+            loss.decode_snapshot(index, epochs)
+                .map(|it| it.state().get_branch_tip(loss.declaration.epoch))
+        };
         let resume_tips = (0..loss.snapshots.len()).map(find_tip).collect::<Result<Vec<_>, _>>()?;
         let (digest, mut state) = (loss.declaration.compute_digest(), self.state.lock());
         if resume_tips.iter().any(|tip| tip.is_dropped(&state.epochs)) {

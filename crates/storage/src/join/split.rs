@@ -102,7 +102,7 @@ impl FailedReplay<'_> {
         candidates.sort_by_key(|(range, ..)| range.resume);
         candidates.into_iter().find_map(|(range, loss, index)| {
             let snapshot = loss.decode_snapshot(index, self.epochs).ok()?;
-            let tip = snapshot.state().get_branch_tip();
+            let tip = snapshot.state().get_branch_tip(loss.declaration.epoch);
             let mut known_epochs = options.known_epochs.iter().chain([self.epochs]);
             (!known_epochs.any(|epochs| tip.is_dropped(epochs))).then(|| (range.clone(), snapshot))
         })
