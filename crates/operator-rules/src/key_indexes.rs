@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use nuvale_types::{Configuration, NodeId};
+use nuvale_types::{Configuration, NodeId, NodeIdentity};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "appends with idempotency keys would stop: the voting nodes with a complete key index would be \
-     {node_ids:?}, expected at least max_faulty + 1 = {expected}"
+     {node_ids:?}, expected at least max_faulty + 1 = {expected}. A node that gets a new host key does not count"
 )]
 pub struct TooFewKeyIndexesError {
     pub node_ids: Vec<u16>,
@@ -41,9 +41,14 @@ impl Voters {
 }
 
 impl KeyIndexCheck {
-    /// Returns `None` if `next` keeps every voting node, and does not raise `max_faulty`.
+    /// Returns `None` if `next` keeps every voting node with its host key, and does not raise `max_faulty`.
     pub fn for_change(current: &Configuration, next: &Configuration) -> Option<Self> {
-        let [current, remaining] = [current, next].map(Voters::new);
+        // A new key may be that of an empty machine, even at the same address.
+        let keeps_host_key = |node: &&NodeIdentity| {
+            current.iter_all_nodes().any(|it| (it.id, it.host_key) == (node.id, node.host_key))
+        };
+        let node_ids = next.nodes.iter().filter(keeps_host_key).map(|node| node.id).collect();
+        let (current, remaining) = (Voters::new(current), Voters { node_ids, ..Voters::new(next) });
         (remaining.max_faulty > current.max_faulty
             || !current.node_ids.is_subset(&remaining.node_ids))
         .then(|| Self { remaining, current: Some(current), indexed_ids: BTreeSet::new() })

@@ -178,6 +178,17 @@ fn a_change_must_not_raise_the_number_of_missing_key_indexes() {
 }
 
 #[test]
+fn a_voting_node_with_a_new_host_key_does_not_keep_its_key_index() {
+    let current = build_configuration(4, 1);
+    let mut next = current.clone();
+    next.nodes[3].host_key = build_configuration(5, 1).nodes[4].host_key;
+    let check = || KeyIndexCheck::for_change(&current, &next);
+    assert!(is_check_passed(check(), &[0, 1, 3]) && !is_check_passed(check(), &[0, 3]));
+    // A stopped node has no index to lose.
+    assert!(is_check_passed(check(), &[0]));
+}
+
+#[test]
 fn a_wipe_counts_the_key_indexes_of_the_other_voting_nodes() {
     let (current, _) = build_replacement();
     let check = |node_id| KeyIndexCheck::for_wipe(current.configuration(), NodeId(node_id));
