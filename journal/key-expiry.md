@@ -51,4 +51,5 @@ No key is absent early, each expires on time, and no restart needs a deleted run
 - A ledger that was stopped keeps its keys for that much longer. Their number does not grow meanwhile, and other bytes under such a key are a conflict.
 - A test can no longer make nodes delete keys by one jump of their clocks. It takes 1,152 steps of 10 minutes. A review ran 10.6 days in such steps on real nodes, with jumps, kills, rebuilds and epochs, and no key expired early.
 - Most clocks that run through a week in an hour expire keys early. That is an assumption, and no impossibility: the headers could carry a monotonic time that the voters check, or keys could never expire.
+  A node could also count no more running time than its own monotonic clock has seen. That was not built: a rebuilt node would still trust the headers, and one that was down for a month would keep a month of keys, beyond its memory.
 - While a future time is closed, all blocks have that time, and no key expires. Idle records could carry the true time, which was not built.
