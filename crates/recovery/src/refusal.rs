@@ -10,7 +10,8 @@ pub type EditError = Box<dyn std::error::Error + Send + Sync>;
 #[derive(Debug, thiserror::Error)]
 pub enum Refusal {
     #[error(
-        "the report {name:?} is not signed by the host key of node {node_id} of epoch {epoch}; leave it out"
+        "the report {name:?} is not signed by the host key of node {node_id} of epoch {epoch}; if a rotation \
+         of that node's keys is unfinished, run `nuvale keygen activate` there and export again, and otherwise leave it out"
     )]
     WrongSigner { name: String, node_id: NodeId, epoch: Epoch },
     #[error(

@@ -36,6 +36,23 @@ async fn a_plan_keeps_a_survivor_that_can_end_the_epoch() {
     cluster.run_as_operator(&plan).await;
 }
 
+#[tokio::test]
+async fn a_survivor_in_a_key_rotation_counts_after_the_activation_that_the_plan_names() {
+    let (mut cluster, rotated_id) = (TestCluster::start(4).await, NodeId(3));
+    cluster.append_lines(0, "entry").await;
+    cluster.rotate_keys(rotated_id).await;
+    cluster.append_lines(0, "in the next epoch").await;
+    cluster.kill_nodes(&[NodeId(0), NodeId(1)]).unwrap();
+    let plan = stop_and_export(&mut cluster).await + &cluster.generate_nodes(&[4, 5]).await;
+    let plan = format!("{plan} --replace 0=4 --replace 1=5");
+    cluster.invoke_as_operator(&plan).expect_error(1, "run `nuvale keygen activate` there").await;
+
+    cluster.run_as_operator(&format!("keygen activate --cluster-dir . --node {rotated_id}")).await;
+    fs::remove_file(cluster.resolve_path("3.report")).unwrap();
+    cluster.run_as_operator(&format_export(rotated_id)).await;
+    cluster.run_as_operator(&plan).await;
+}
+
 struct PendingRemoval {
     cluster: TestCluster,
     plan_command: String,
