@@ -49,14 +49,16 @@ Its certified digest now suffices (`a_replay_keeps_the_blocks_after_a_damaged_re
 
 **Long ranges.** The limit of 512 MiB bounded the memory. Further blocks now wait in an unlinked file. The first ones stay in memory, so that a short repair needs no free space for them.
 
-**What remains.** The earlier behavior applies above 2²⁰ blocks, and if the records do not fit: the peer may have ended the epoch later (C3), or mixed segments lack blocks without any damaged bytes.
+**Records that do not fit.** A peer may have ended the epoch later (C3), and mixed segments lack blocks without any damaged bytes. Offsets are per segment, and a segment has no fixed length. So the node rewrites only the segment
+of the record that failed, with the chain inserted before that record, and installs it with one rename. No index locates a record from there on, and no such segment is archived.
 
-**An attempt that was removed.** Offsets are per segment, so commit 20536b67 rewrote only the segment of the failing record, with the missing chain inserted before it. Both expected failures then passed.
-An independent test with 16 writers made the node panic at every later start, in 2 of 6 repairs. A block whose `prepared` is missing replays without an error, so pipelined successors were already in the log before the failing record,
-and their rows got lower offsets than their parent's. Every reader assumes ascending offsets. The old behavior loses nothing, so the commit is reverted.
-A second attempt must also repeat the logged blocks above the chain, and fail a replay at a commit whose extent precedes its parent's. Overlapping segments [caused such rows without the insertion](bug-repeated-block-misordered-the-index.md).
+The first version, commit 20536b67, was reverted. An independent test with 16 writers made the node panic at every later start, in 2 of 6 repairs. A block whose `prepared` is missing replays without an error,
+so pipelined successors were already in the log before the failing record, and their rows got lower offsets than their parent's.
+The insertion now repeats those successors too. A replay also [indexes no block before its parent](bug-repeated-block-misordered-the-index.md), so a further mistake of this kind only moves the later blocks aside.
+
+**What remains.** The rest of the log still moves above 2²⁰ blocks, if the segment would exceed 3 GiB, and if [no peer supplies the blocks](bug-early-start-sets-aside-intact-blocks.md).
 
 A design that moves nothing was examined too: the node joins, and the part with the gap stays in its history. The transfer of history, the split at a later signed loss and `recovery export` all refuse a part with a gap, and would have to change together.
 
 **Tests.** `log_gaps` in the storage tests and in the process tests, and `a_rebuild_of_the_index_fetches_only_the_damaged_blocks`.
-The two tests named `known_issue_a_replay_keeps_the_blocks_after_…` are expected to fail.
+The insertion has `an_inserted_block_precedes_its_logged_descendants`, and two tests that were expected to fail before.

@@ -3,7 +3,7 @@
 **Found by** an independent test of the repairs.
 
 **How it showed.** A segment of another backup repeated some blocks, one byte of a repeated block was altered, and `index/` was deleted. The node became ready, and its reads of one block failed for good.
-It fetched that block twice a second, and found it intact each time. Between those reads it passed `status --verify`, so a wipe counted it as a copy. That took 3 of 36 such mixes with 16 writers.
+It fetched that block twice a second, and found it intact each time. Between those reads it passed `status --verify`, so a wipe counted it as a copy. That took 3 of 36 such mixes with 16 writers, and none of 174 after the fix.
 
 **Cause.** A commit indexed the last copy of each block. If the log repeated a parent and not its child, the child's row got the lower offset. A read of consecutive entries assumes ascending offsets, and took the wrong bytes.
 The leaf hashes refused them, so no wrong entry was served. The verification compared only the rows that its search found.

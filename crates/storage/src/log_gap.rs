@@ -1,12 +1,12 @@
-//! R5: committed blocks that a replay lacks because of damage, and that no index locates.
+//! R5: committed blocks that a replay lacks because of damage or mixed backups, and that no index locates.
 //!
 //! The record that the replay cannot pass names a descendant of them. Peers' copies are checked against
-//! that chain of parent digests, and then written to the damaged ranges. A record of a later epoch names none
-//! of them (C3), so a peer's certificate of the epoch's end starts the chain, and is written after it.
+//! that chain of parent digests, and then written to the damaged ranges, or else inserted before that record. A record of a
+//! later epoch names none of them (C3), so a peer's certificate of the epoch's end starts the chain, and is written after it.
 
 mod received_records;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use nuvale_execution::{FullBlock, LogRecord};
@@ -15,12 +15,15 @@ use nuvale_types::{
 };
 
 use self::received_records::{ReceivedRecord, ReceivedRecords};
+use crate::file_id::FileId;
 use crate::log::{Log, RECORD_HEADER_BYTES, RecordContent};
 use crate::replayer::Replayer;
 use crate::{Damage, Extent, LogOffset, RawRecord, StorageError};
 
 const MAX_BLOCK_COUNT: u64 = 1 << 20;
 const TARGET_WRITE_BYTES: usize = 16 << 20;
+/// An offset within a segment has 32 bits, and a reader adds the length of its read to it.
+const MAX_EXTENDED_SEGMENT_BYTES: u64 = 3 << 30;
 
 enum ChainRecord {
     Logged(Extent),
@@ -60,7 +63,7 @@ pub(crate) struct LogGap {
 }
 
 impl LogGap {
-    /// Returns `None` unless blocks within `damage` explain why `replayer` has failed at `record`.
+    /// Returns `None` unless missing blocks explain why `replayer` has failed at `record`.
     pub fn from_failed_replay(
         replayer: Replayer,
         record: &RawRecord,
@@ -95,7 +98,7 @@ impl LogGap {
             LogRecord::Certificate(it) => gap.start_chain(it.get_claim(committee).ok()?.1)?,
             LogRecord::LastVote(_) => return None,
         }
-        (gap.is_awaiting_blocks() && !gap.damaged_ranges.is_empty()).then_some(gap)
+        gap.is_awaiting_blocks().then_some(gap)
     }
 
     /// `last` is committed. Returns `None` if it is too high, or not above the last known block.
@@ -202,9 +205,60 @@ impl LogGap {
         self.missing_heights.extend((height > self.tip_height).then_some(height));
     }
 
-    /// Writes each received block after its parent and before its child. Returns false if a record is
-    /// missing, does not fit, or cannot be read back.
+    /// Returns false if a record is missing, or if no segment can hold the records.
     pub fn write_blocks(&self, log: &Log) -> Result<bool, StorageError> {
+        Ok(!self.is_awaiting_blocks() && (self.overwrite_damage(log)? || self.insert_chain(log)?))
+    }
+
+    fn iter_records(&self) -> impl Iterator<Item = &ChainRecord> {
+        self.chain.iter().rev().map(|block| &block.record).chain(&self.certificate)
+    }
+
+    /// The logged descendants of the chain that precede `replay_end`, lowest first. A replay passes a pipelined block
+    /// without its ancestors.
+    fn list_earlier_descendants(&self) -> Vec<&ChainRecord> {
+        let is_earlier = |block: &ChainBlock| matches!(block.record, ChainRecord::Logged(extent) if extent.offset < self.replay_end);
+        let mut blocks = Vec::from_iter(self.candidates.iter().filter(|(_, it)| is_earlier(it)));
+        blocks.sort_by_key(|(key, _)| *key);
+        let mut digests: HashSet<_> = self.chain.first().map(|it| it.digest).into_iter().collect();
+        blocks.retain(|(_, block)| digests.contains(&block.parent) && digests.insert(block.digest));
+        blocks.into_iter().map(|(_, block)| &block.record).collect()
+    }
+
+    /// Inserts the chain at `replay_end`. It repeats the logged blocks in and above it, because each must follow its parent.
+    fn insert_chain(&self, log: &Log) -> Result<bool, StorageError> {
+        let segments = &log.segments;
+        let get_length = |record: &ChainRecord| match record {
+            ChainRecord::Logged(extent) => u64::from(extent.length),
+            ChainRecord::Received(record) => record.get_length() as u64,
+        };
+        let segment_bytes =
+            segments.tiers.find_local_bytes(FileId::Segment(self.replay_end.segment))?;
+        let records = Vec::from_iter(self.iter_records().chain(self.list_earlier_descendants()));
+        let chain_bytes: u64 = records.iter().copied().map(get_length).sum();
+        if segment_bytes.is_none_or(|bytes| bytes + chain_bytes > MAX_EXTENDED_SEGMENT_BYTES) {
+            return Ok(false);
+        }
+        segments.insert_records(self.replay_end, |copy| {
+            records.iter().try_for_each(|record| match record {
+                ChainRecord::Logged(extent) => {
+                    let bytes = segments.read(extent.offset, extent.length as usize)?;
+                    let record = RawRecord::parse(segments.log_id, extent.offset, &bytes);
+                    // The next replay finds a gap at a block that has been damaged since.
+                    (record.and_then(|record| record.decode().ok()?))
+                        .map_or(Ok(()), |record| copy.push_record(&RecordContent::Record(record)))
+                }
+                ChainRecord::Received(record) => {
+                    copy.push_bytes(|offset, bytes| record.encode(segments, offset, bytes))
+                }
+            })
+        })?;
+        Ok(true)
+    }
+
+    /// Writes each received block after its parent and before its child. Returns false if a record does not fit,
+    /// or cannot be read back.
+    fn overwrite_damage(&self, log: &Log) -> Result<bool, StorageError> {
         let Some(writes) = self.plan_writes() else { return Ok(false) };
         let mut writes = writes.into_iter().peekable();
         while let Some(&(offset, _)) = writes.peek() {
@@ -225,11 +279,8 @@ impl LogGap {
     }
 
     fn plan_writes(&self) -> Option<Vec<(LogOffset, &ReceivedRecord)>> {
-        if self.is_awaiting_blocks() {
-            return None;
-        }
         let (mut parent_end, mut writes) = (self.start, Vec::new());
-        for record in self.chain.iter().rev().map(|block| &block.record).chain(&self.certificate) {
+        for record in self.iter_records() {
             parent_end = match record {
                 ChainRecord::Logged(extent) if extent.offset < parent_end => return None,
                 ChainRecord::Logged(extent) => extent.get_end(),

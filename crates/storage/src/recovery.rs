@@ -339,7 +339,8 @@ fn replay_log(
                         return Ok(None);
                     }
                     record_loss(segments, options, &cause)?;
-                    end.gap = (options.repairs_log_gaps)
+                    let may_lack_blocks = Replay::is_missing_record(&error) || !damage.is_empty();
+                    end.gap = (options.repairs_log_gaps && may_lack_blocks)
                         .then(|| LogGap::from_failed_replay(replayer, &record, &damage))
                         .flatten();
                     if end.gap.is_none() {

@@ -2,9 +2,9 @@
 
 use std::fs;
 
-use nuvale_storage::{LogItem, LogReader, RecordKind};
+use nuvale_storage::{LogItem, LogOffset, LogReader, RecordKind};
 use nuvale_testkit::local_cluster::StatePart;
-use nuvale_types::NodeId;
+use nuvale_types::{Committee, NodeId};
 use serde_json::Value;
 
 use crate::support::{TestCluster, generate_lines, generate_text, wait_until};
@@ -129,4 +129,37 @@ async fn a_replay_fetches_only_a_missing_segment_that_ends_an_epoch() {
     cluster.start_and_wait().await;
     cluster.wait_for_log(node_id, "repaired the blocks that the replay lacked").await;
     assert!(!has_logged(&cluster, node_id, SET_ASIDE_MESSAGE));
+}
+
+/// As after segments of two backups were mixed, no damaged bytes have space for the block.
+#[tokio::test]
+async fn a_replay_inserts_a_block_that_the_log_omits() {
+    let ((mut cluster, mut receipts), node_id) = (start_filled_cluster().await, NodeId(0));
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    let data_directory = cluster.get_state_path(node_id, StatePart::Data);
+    let items = LogReader::open(&data_directory).unwrap().scan(LogOffset::START);
+    let records = Vec::from_iter(items.filter_map(|item| match item.unwrap() {
+        LogItem::Record(it)
+            if memchr::memmem::find(&it.body, DAMAGED_PAYLOAD.as_bytes()).is_none() =>
+        {
+            it.decode().unwrap()
+        }
+        _ => None,
+    }));
+    cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
+    let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();
+    let mut storage =
+        nuvale_storage::open(&data_directory, genesis, Default::default(), drop).unwrap();
+    storage.log.migrate_records(records).unwrap();
+    drop(storage);
+
+    cluster.start_and_wait().await;
+    cluster.wait_for_log(node_id, "repaired the blocks that the replay lacked").await;
+    assert!(!has_logged(&cluster, node_id, SET_ASIDE_MESSAGE));
+    cluster.kill_nodes(&[NodeId(1)]).unwrap();
+    receipts.extend(cluster.append_lines(0, "with the vote of node 0").await);
+    cluster.start_and_wait().await;
+    cluster.assert_ledger_equals(&receipts).await;
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    cluster.invoke_offline_audit(node_id).run().await.expect_exit_code(0);
 }

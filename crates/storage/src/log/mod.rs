@@ -5,6 +5,7 @@ mod catalog;
 mod end_file;
 mod erasure;
 mod file_scan;
+mod insertion;
 mod open_segments;
 mod overlap;
 mod preallocator;

@@ -4,7 +4,6 @@
 use std::fs;
 
 use nuvale_storage::{CopyVerifier, StorageError, StorageOptions};
-use nuvale_test_support::expect_failure;
 use nuvale_types::{Digest, Epoch};
 use tempfile::{TempDir, tempdir};
 
@@ -145,14 +144,12 @@ fn no_segment_is_replaced_for_rows_that_overlap() {
 
 /// The other segment 1 starts at a later block, and no damaged bytes have space for those in between.
 #[test]
-fn known_issue_a_replay_keeps_the_blocks_after_a_segment_of_another_backup() {
+fn a_replay_keeps_the_blocks_after_a_segment_of_another_backup() {
     let history = History::with_blocks(300);
     let [other, own] = write_continuations(&history);
     fs::copy(get_segment_path(other.path(), 1), get_segment_path(own.path(), 1)).unwrap();
     fs::remove_dir_all(own.path().join("index")).unwrap();
-    assert!(get_segment_path(own.path(), 2).exists());
-    let options = StorageOptions { repairs_log_gaps: true, ..build_options() };
-    let node = TestNode::open(own.path(), options);
-    assert!(node.storage.has_lost_records);
-    expect_failure(get_segment_path(own.path(), 2).exists());
+    let (node, fetched_count) = crate::log_gaps::repair_log_gaps(own.path(), &history);
+    assert!((1..50).contains(&fetched_count), "{fetched_count}");
+    history.assert_matches(&node.storage.ledger);
 }

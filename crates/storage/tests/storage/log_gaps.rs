@@ -6,7 +6,6 @@ use std::path::Path;
 use nuvale_execution::Commit;
 use nuvale_execution::fixtures::Branch;
 use nuvale_storage::{RecordKind, StorageOptions};
-use nuvale_test_support::expect_failure;
 use nuvale_types::fixtures::{build_certificate, sign_configuration_record};
 use nuvale_types::{ControlRecord, Epoch, Height};
 use tempfile::{TempDir, tempdir};
@@ -124,7 +123,7 @@ fn a_replay_keeps_the_blocks_after_a_damaged_recovery_block() {
 
 /// The peer has committed one more block in the epoch, for which the damaged bytes have no space.
 #[test]
-fn known_issue_a_replay_keeps_the_blocks_after_an_epoch_that_peers_have_ended_later() {
+fn a_replay_keeps_the_blocks_after_an_epoch_that_peers_have_ended_later() {
     let (directory, genesis) = (tempdir().unwrap(), build_genesis());
     let record = sign_configuration_record(&genesis, genesis.configuration().clone());
     let branch = (Branch::new(genesis.clone()))
@@ -146,9 +145,46 @@ fn known_issue_a_replay_keeps_the_blocks_after_an_epoch_that_peers_have_ended_la
     assert!(node.storage.ledger.repair_block(&peer_end.blocks[1].full_block).unwrap());
     node.storage.ledger.close_log_gaps().unwrap();
     drop(node);
-    expect_failure(
-        open_node(directory.path()).get_size() == history.builder.state.frontier().size(),
-    );
+    assert_eq!(open_node(directory.path()).get_size(), history.builder.state.frontier().size());
+}
+
+/// Repairs each gap from `history`, and returns the node and the number of fetched blocks.
+pub fn repair_log_gaps(directory: &Path, history: &History) -> (TestNode, usize) {
+    let mut fetched_count = 0;
+    loop {
+        let node = open_node(directory);
+        if !node.storage.ledger.has_log_gaps() {
+            return (node, fetched_count);
+        }
+        fetched_count += node.repair_from(history);
+        node.storage.ledger.close_log_gaps().unwrap();
+    }
+}
+
+/// No bytes of the log are reserved for the omitted blocks. The damage is in the segment that gets the first ones.
+#[test]
+fn omitted_blocks_are_inserted_into_sealed_and_open_segments_before_further_damage() {
+    let (directory, mut history) = (tempdir().unwrap(), History::with_blocks(200));
+    let mut node = TestNode::open(directory.path(), build_options());
+    let commits = [0..5, 8..190, 192..200].into_iter().flat_map(|it| &history.commits[it]);
+    node.append(commits.flat_map(build_records).collect()).unwrap();
+    drop(node);
+    let mut blocks = read_records(directory.path());
+    blocks.retain(|record| record.kind == RecordKind::Block);
+    assert_eq!(blocks[5].extent.offset.segment, blocks[12].extent.offset.segment);
+    damage_record(directory.path(), &blocks[12]);
+    fs::remove_dir_all(directory.path().join("index")).unwrap();
+
+    let (mut node, fetched_count) = repair_log_gaps(directory.path(), &history);
+    assert_eq!(fetched_count, 6);
+    history.assert_matches(&node.storage.ledger);
+    history.add_blocks(3);
+    node.commit(node.get_missing(&history));
+    drop(node);
+    fs::remove_dir_all(directory.path().join("index")).unwrap();
+    let node = open_node(directory.path());
+    assert!(!node.storage.has_lost_records);
+    history.assert_matches(&node.storage.ledger);
 }
 
 /// Of the large blocks, only the first is written. The log is then as if truncation had removed them all.

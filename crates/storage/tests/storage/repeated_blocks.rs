@@ -129,3 +129,19 @@ fn a_misordered_index_fails_a_verification_and_is_not_rebuilt() {
     drop(node);
     assert_reads_all_entries(directory.path());
 }
+
+/// No damaged bytes have space for the first block, and the replay passes the others before it fails.
+#[test]
+fn an_inserted_block_precedes_its_logged_descendants() {
+    let (directory, commits) = (tempdir().unwrap(), build_pipelined_commits());
+    let mut node = TestNode::open(directory.path(), build_options());
+    append_blocks(&mut node, &commits, &[1, 2]);
+    node.append(commits.iter().map(|it| build_records(it).remove(1)).collect()).unwrap();
+    drop(node);
+    let options = StorageOptions { repairs_log_gaps: true, ..build_options() };
+    let node = TestNode::open(directory.path(), options);
+    assert!(node.storage.ledger.repair_block(&commits[0].blocks[0].full_block).unwrap());
+    node.storage.ledger.close_log_gaps().unwrap();
+    drop(node);
+    assert_reads_all_entries(directory.path());
+}
