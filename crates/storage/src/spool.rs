@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use nuvale_types::encoding::{decode, decode_prefix, encode};
 
+use crate::directory_guard::check_data_directory;
 use crate::error::IoContext;
 use crate::{StorageError, file};
 
@@ -51,6 +52,7 @@ fn read_records(path: &Path) -> Vec<(Generation, Vec<u8>)> {
 }
 
 fn open_file(path: &Path) -> io::Result<File> {
+    check_data_directory();
     let file = File::options().write(true).create(true).truncate(false).open(path)?;
     let length = file.metadata()?.len();
     file.write_all_at(&vec![0; MIN_FILE_BYTES.saturating_sub(length) as usize], length)?;

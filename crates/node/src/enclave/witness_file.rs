@@ -167,6 +167,7 @@ fn write_slot(
 
 /// Writes both slots of a new file, so that later writes need no space and no update of its metadata.
 fn open_allocated_file(path: &Path) -> io::Result<File> {
+    nuvale_storage::check_data_directory();
     let file = File::options().write(true).create(true).truncate(false).open(path)?;
     let length = file.metadata()?.len();
     file.write_all_at(&vec![0; (2 * SLOT_BYTES).saturating_sub(length as usize)], length)?;

@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
+use nuvale_test_support::expect_failure;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -131,6 +132,36 @@ async fn delay_requests(listener: TcpListener, server_address: String, delay: Du
             }
         });
     }
+}
+
+/// Each node has its own prefix, and one reaches the server through a proxy.
+#[tokio::test]
+async fn known_issue_one_bucket_behind_two_endpoints_is_one_copy() {
+    let Some((mut cluster, server, url)) = create_cluster().await else { return };
+    for node_id in cluster.list_nodes() {
+        let url = format!("{url}-{node_id}");
+        invoke_initialization(&cluster, node_id, &url).run().await.expect_exit_code(0);
+        let settings = format!(
+            "storage.segment_bytes = 100_000\narchive = {{ url = {url:?}, max_local_bytes = 1 }}"
+        );
+        fs::write(cluster.get_directory().get_settings_file(node_id), settings).unwrap();
+    }
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(delay_requests(listener, server.get_address(), Duration::ZERO));
+    cluster.node_variables.push(("AWS_ENDPOINT_URL".into(), Some(endpoint)));
+    cluster.start_node(NODE).unwrap();
+    cluster.node_variables = server.list_variables();
+    start_archiving(&mut cluster).await.finish().await;
+    // A slow machine only delays this wait. Its timeout fails the test once the nodes count as one copy.
+    let mut copy_count = None;
+    wait_until("the nodes at one endpoint count once", async || {
+        let status = &cluster.invoke_as_auditor("status --json").read_json().await[0];
+        copy_count = status["complete_copy_count"].as_u64();
+        status["complete_node_count"] == 4 && copy_count == Some(2)
+    })
+    .await;
+    expect_failure(copy_count == Some(1));
 }
 
 #[tokio::test]
