@@ -34,7 +34,12 @@ pub fn load_received_epochs(epochs: &mut EpochChain, data_directory: &Path) -> a
     let Err(error) = extend_from_file(epochs, &path) else { return Ok(()) };
     let genesis = Committee::clone(epochs.get_committee(Epoch(0))?);
     match extend_from_file(&mut EpochChain::from_committee(genesis), &path) {
-        Ok(()) => Err(error.into()),
+        Ok(()) => Err(error).with_context(|| {
+            format!(
+                "{path:?} contradicts cluster.epochs.json: if an installed recovery plan has dropped \
+                 its epochs, rename it and start the node again"
+            )
+        }),
         Err(FileError { cause: FileErrorCause::Io(cause), .. })
             if cause.kind() != ErrorKind::InvalidData =>
         {
@@ -165,7 +170,9 @@ mod tests {
     use nuvale_execution::Replay;
     use nuvale_execution::fixtures::{Branch, ChainBuilder};
     use nuvale_types::encoding::encode;
-    use nuvale_types::fixtures::{build_committee, derive_operator_key, sign_configuration_record};
+    use nuvale_types::fixtures::{
+        EpochEnd, EpochHistory, build_committee, derive_operator_key, sign_configuration_record,
+    };
     use nuvale_types::{ControlRecord, OperatorId, RecoveryPlan};
 
     use super::*;
@@ -216,6 +223,22 @@ mod tests {
         [first, second, third, with_entry, at_plan_height, without_entry].map(|it| {
             check_commit_is_kept(&cluster_file, &epochs, &Replay::new(it.state).finish()).is_ok()
         })
+    }
+
+    #[test]
+    fn received_epochs_that_a_recovery_has_dropped_stay_and_the_error_names_the_remedy() {
+        let [received, mut installed] =
+            [EpochEnd::Commit, EpochEnd::Recovery { has_unproved_tail: true }].map(|end| {
+                let mut history = EpochHistory::new(build_committee(4, 1));
+                history.end_epoch(end, |_| {});
+                history.epochs
+            });
+        let directory = tempfile::tempdir().unwrap();
+        let path = get_received_epoch_file(directory.path());
+        nuvale_api::epoch_file::extend_epoch_file(&path, &received).unwrap();
+        let error = load_received_epochs(&mut installed, directory.path()).unwrap_err();
+        assert!(error.to_string().contains("has dropped its epochs, rename it"), "{error:#}");
+        assert!(path.exists());
     }
 
     #[test]
