@@ -438,7 +438,7 @@ impl Pacemaker {
         let voters = peers.iter().filter(|peer| self.config.committee.get_voter(*peer).is_ok());
         let (connected_count, quorums) = (voters.count() + 1, self.config.quorums());
         connected_count < quorums.quorum
-            // The probes of the other waits have had no time to return.
+            // An overload causes the other waits, and delays the responses too.
             || matches!(fault, LeaderFault::Silence | LeaderFault::NoCommit)
                 && connected_count < quorums.node_count
                 && self.timeouts.find_view_with_timeouts(1, self.view).is_some()

@@ -359,6 +359,37 @@ fn a_node_with_a_disconnected_voter_needs_no_responses_once_another_has_timed_ou
     }
 }
 
+/// Nodes 5 and 6 are down, node 2 has timed out, and node 4 responds as late as an overload lets it.
+#[test]
+fn a_stray_timeout_and_a_disconnected_voter_do_not_replace_the_responses_in_an_overload() {
+    type RecordDelay = fn(&mut Follower, Timestamp, Timestamp);
+    let record_delays: [RecordDelay; 3] = [
+        |it, since, now| it.pacemaker.record_proposal(since, now, now),
+        |it, since, now| it.pacemaker.record_own_commit(since, now),
+        |it, since, _| it.offered_at = Some(since),
+    ];
+    for (index, record_delay) in record_delays.into_iter().enumerate() {
+        for (delay_ms, is_expected) in [(300, false), (0, true)] {
+            let response_delays_ms = [Some(0), Some(0), Some(0), Some(delay_ms), None, None];
+            let mut follower = Follower { response_delays_ms, ..Follower::new() };
+            (5..7).for_each(|peer| follower.environment.peers.set_connected(NodeId(peer), false));
+            let (committee, peer) = (build_config(NODE_ID).committee, NodeId(2));
+            let timeout = Timeout::sign(&committee, peer, View(1), &derive_host_key(peer));
+            follower
+                .pacemaker
+                .handle_timeouts(peer, &[timeout], &mut follower.environment)
+                .unwrap();
+            follower.environment.advance_time(Duration::from_secs(1));
+            let is_replaced = (0..200).any(|_| {
+                let now = follower.environment.now();
+                record_delay(&mut follower, now - 200 * MILLISECOND, now);
+                follower.has_timed_out_after(10 * MILLISECOND)
+            });
+            assert_eq!(is_replaced, is_expected, "index is {index}, and delay_ms is {delay_ms}");
+        }
+    }
+}
+
 #[test]
 fn a_node_responds_once_the_writes_before_the_probe_are_durable_and_it_may_join() {
     let Follower { mut pacemaker, chain, mut environment, .. } = Follower::new();
