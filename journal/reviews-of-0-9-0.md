@@ -80,15 +80,17 @@ Three others then read the fixes, and attacked them on the real programs. Each f
 | Votes that a crash loses | It covers the write, and not the spool's pause of 20 ms, a flood, or a node that is behind |
 | Most clocks that run through a week in an hour | An assumption, since monotonic intervals would avoid it |
 
-One reviewer read every changed test, and found these weaker than before. None has been restored.
+One reviewer read every changed test, and found these weaker than before. Another went through them again.
 
-| Test | Change |
-|---|---|
-| `test_a_node_frees_its_disk_after_an_archive_outage_with_short_entries`; a signer's process test | Limits of 10 and 8 s, which depended on the machine, became 60 s without progress and 30 s |
-| `writers_stay_spread_while_the_backlog_of_an_outage_drains` | 14 resends instead of none |
-| `is_return_smooth` | One leader change instead of none |
-| `a_rebuild_of_the_key_index_reads_no_expired_history` | One segment is unreachable, not the whole archive |
-| The tests of a node that suggests a long interval, and of an append behind a chain | Removed with their rules. The first case is a known issue |
+| Test | Change | Now |
+|---|---|---|
+| `test_a_node_frees_its_disk_after_an_archive_outage_with_short_entries` | A limit of 10 s, which depended on the machine, became 60 s without progress | Unchanged. Its defects stop the node for good, which either limit shows. No test bounds the speed of that catch-up |
+| A signer's process test | 30 s instead of 8 s for the entry after a hung signature | `a_hung_signature_ends_after_3_s_and_delays_no_later_one` bounds the signer's share exactly, with a simulated clock |
+| `writers_stay_spread_while_the_backlog_of_an_outage_drains` | 14 resends instead of none | None after a pause, and no writer may move. **The writers are worse after refused connections:** 70 of them send 12 copies in 6 s, which is now the limit, and 26 in 30 s. That came with [the races](hedging.md#moves-only-after-a-comparison) |
+| `is_return_smooth` | One leader change instead of none | Unchanged, and not weaker. A restarted voter ends a view by R3, so its expected failures could never have passed. The run of 7 nodes has exactly one change, and fails by its p99 |
+| `a_rebuild_of_the_key_index_reads_no_expired_history` | One segment is unreachable, not the whole archive | The whole archive is again, while the retention period is local |
+| A node that suggests a long interval | Removed with its rule | Restored as an expected failure. **The writers are worse:** they no longer leave that node, which is a known issue |
+| An append behind a chain | Removed with its rule | Restored. The chain has the first entry, because it now admits no more than its timeout allows |
 
 ## Leads that nobody has tried
 
