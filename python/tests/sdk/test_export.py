@@ -106,8 +106,10 @@ def test_the_documented_queries_load_rows_that_differ_from_the_sample(
 def test_followers_get_the_entries_of_new_streams_and_end_when_the_range_is_complete(cluster):
     client, other_writer = cluster.create_client(), cluster.create_client(1).open_stream()
     gateway = Gateway(cluster).start_process()
-    start = client.open_stream(0).append(b"skipped").position + 1
-    until = datetime.now(timezone.utc).replace(microsecond=0) + timedelta(seconds=8)
+    writers = {0: client.open_stream(0)}
+    start = writers[0].append(b"skipped").position + 1
+    receipts, sent_at = [writers[0].append(b"0")], datetime.now(timezone.utc)
+    until = sent_at.replace(microsecond=0) + timedelta(seconds=8)
     bound = until.isoformat().replace("+00:00", "Z")
 
     async def follow_with_asyncio():
@@ -130,8 +132,9 @@ def test_followers_get_the_entries_of_new_streams_and_end_when_the_range_is_comp
         lambda: parse_rows(gateway.send_request("GET", path).body.splitlines()),
     ]
     with ThreadPoolExecutor(len(followers)) as pool:
-        results, receipts, writers = [pool.submit(it) for it in followers], [], {}
-        while datetime.now(timezone.utc) < until + timedelta(seconds=1):
+        results = [pool.submit(it) for it in followers]
+        while sent_at < until + timedelta(seconds=1):
+            sent_at = datetime.now(timezone.utc)
             stream_id = len(receipts) % (1 + len(receipts).bit_length())
             if stream_id not in writers:
                 writers[stream_id] = client.open_stream(stream_id)

@@ -57,17 +57,21 @@ fn build_receipts(entries: &[CommittedEntry]) -> Vec<Value> {
     entries.iter().map(|entry| json!(entry.build_receipt())).collect()
 }
 
-/// The first `size` leaf hashes of one node of each half. Only an auditor's bounded read asks no other node.
+/// The first `size` leaf hashes of a node. Only an auditor's bounded read asks no other node.
+async fn read_leaf_hashes(cluster: &TestCluster, node_id: NodeId, size: u64) -> Vec<Value> {
+    let arguments = format!("read --node {node_id} --min-size {size} --count {size} --timeout 60s");
+    let checkpoint_file = cluster.get_directory().path().join(format!("{node_id}.checkpoint"));
+    let read =
+        cluster.invoke_as_auditor(&arguments).with_path("--checkpoint-file", checkpoint_file);
+    let lines = read.read_json().await;
+    lines[..size as usize].iter().map(|line| line["leaf_hash"].clone()).collect()
+}
+
+/// The first `size` leaf hashes of one node of each half.
 async fn read_both_halves(cluster: &TestCluster, leader: NodeId, size: u64) -> Vec<Vec<Value>> {
     let mut ledgers = Vec::new();
     for (_, node_id) in list_routes(cluster, leader) {
-        let arguments =
-            format!("read --node {node_id} --min-size {size} --count {size} --timeout 60s");
-        let checkpoint_file = cluster.get_directory().path().join(format!("{node_id}.checkpoint"));
-        let read =
-            cluster.invoke_as_auditor(&arguments).with_path("--checkpoint-file", checkpoint_file);
-        let lines = read.read_json().await;
-        ledgers.push(lines[..size as usize].iter().map(|line| line["leaf_hash"].clone()).collect());
+        ledgers.push(read_leaf_hashes(cluster, node_id, size).await);
     }
     ledgers
 }
@@ -149,6 +153,7 @@ async fn one_entry_on_an_idle_ledger_exposes_the_leader() {
 #[tokio::test]
 async fn check_reports_p2_for_an_enclave_only_ledger() {
     let (cluster, mut pinned) = start_pinned_cluster(CommitRule::EnclaveOnly, 8).await;
+    pinned.withhold_block_fetches(&cluster).await;
     // On a slow machine, the load would end before a later fault.
     pinned.set_fault(&cluster, pinned.leader_id, "pair-batches,equivocate").await;
     let (_, check) = RecordedLoad::spawn_bench(&cluster, LoadShape::LIGHT).finish(&cluster).await;

@@ -93,6 +93,17 @@ async fn one_entry_on_an_idle_ledger_exposes_the_leader() {
     expected.wait_for_evidence(&cluster).await;
 }
 
+/// Whether any two nodes have different entries at one position.
+async fn has_any_fork(cluster: &TestCluster) -> bool {
+    let mut ledgers = Vec::new();
+    for report in cluster.get_operator_client().get_status().await {
+        let size = report.status.unwrap().committed_size;
+        ledgers.push(read_leaf_hashes(cluster, report.node_id, size).await);
+    }
+    ledgers.sort_by_key(Vec::len);
+    ledgers.windows(2).any(|pair| !pair[1].starts_with(&pair[0]))
+}
+
 /// The manual's control.
 #[tokio::test]
 async fn check_reports_p2_for_an_enclave_only_ledger() {
@@ -108,7 +119,8 @@ async fn check_reports_p2_for_an_enclave_only_ledger() {
             report.status.as_ref().unwrap().committed_size
         });
         let ledgers = read_both_halves(&cluster, leader, sizes[0].min(sizes[1])).await;
-        if ledgers[0] != ledgers[1] {
+        // One node of a half can stop before the fork, while the others of that half commit.
+        if ledgers[0] != ledgers[1] || check.exit_code != Some(0) && has_any_fork(&cluster).await {
             return Some(check);
         }
         // A leader change during the fork can stop a half before its first own entry.
