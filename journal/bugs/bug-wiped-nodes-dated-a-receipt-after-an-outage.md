@@ -15,7 +15,7 @@ and the recipient logged only its own newest.
 | **Send the last of each fixed period of 250 ms** | Chosen. At most four per second of the ledger, and a copy of a copy loses no more |
 | Ask `f + 1` peers wherever the times show an outage | It would also cover a server that withholds the certificate. The log needs it before the next block, so catch-up would wait for those peers at each past outage, while a quorum may wait for this node. Not built |
 
-**A wrong guess:** the test of what remains first had a server that missed the certificate. It passed, probably because that node got the certificate from its peers when they restarted.
+**Wrong guesses:** The first test had one entry, and passed without the recipient's half of the fix, because a node logs the first eight certificates of any burst. The test of what remains first had a server that missed the certificate. It passed, probably because that node got the certificate from its peers when they restarted.
 
 **What remains:** A server that is faulty, runs 0.8.0 or has a damaged record omits it. So can two servers whose logs have the record on different sides of a page's end. `known_issue_a_wiped_node_gets_a_certificate_that_its_server_withholds` shows the first.
 

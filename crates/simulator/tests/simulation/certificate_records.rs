@@ -10,6 +10,8 @@ use nuvale_test_support::expect_failure;
 use nuvale_types::{Epoch, Header, Justification};
 
 const OUTAGE_DURATION: Duration = Duration::from_secs(30);
+/// Of the last entry before the outage. A catch-up logs the certificates of its first few commits in any case.
+const POSITION: u64 = 40;
 
 #[test]
 fn the_certificate_of_an_isolated_entry_is_logged_before_the_idle_timer() -> Result<(), Violation> {
@@ -31,7 +33,7 @@ fn the_certificate_of_an_isolated_entry_is_logged_before_the_idle_timer() -> Res
     Ok(())
 }
 
-/// The time of the host's first certificate of the first entry, in a record or as a justification.
+/// The time of the host's first certificate of [`POSITION`], in a record or as a justification.
 fn find_receipt_time_ms(simulation: &Simulation, host: HostIndex) -> Option<u64> {
     let mut headers = Vec::<Header>::new();
     let mut certified = simulation.get_log_records(host).iter().filter_map(|record| match record {
@@ -47,11 +49,16 @@ fn find_receipt_time_ms(simulation: &Simulation, host: HostIndex) -> Option<u64>
         }
         LogRecord::LastVote(_) => None,
     });
-    certified.find(|header| header.checkpoint.size > 0).map(|header| header.timestamp_ms)
+    certified.find(|header| header.checkpoint.size > POSITION).map(|header| header.timestamp_ms)
 }
 
 /// No block has the entry's certificate, because the outage precedes the next one. Returns its time.
 fn append_before_outage(simulation: &mut Simulation) -> Result<Option<u64>, Violation> {
+    for _ in 0..POSITION {
+        simulation.submit_entries(0, 0, 1);
+        simulation.run_for(Duration::from_millis(100))?;
+    }
+    simulation.run_for(Duration::from_secs(1))?;
     simulation.submit_entries(0, 0, 1);
     simulation.run_for(Duration::from_millis(50))?;
     simulation.set_packet_filter(|_, _, packet| {
