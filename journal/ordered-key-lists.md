@@ -21,7 +21,7 @@ Call a list *current* up to index `i` if each of its first `i` keys is committed
 
 By induction, whenever key `i + 1` commits, its list is current up to `i`. The committed entries are thus a prefix of one list, also with several commands at once, and no entry of it is there twice.
 
-The writer of format version 2 does the same with its rounds, where the stream's head takes the role of I3. If a repeat is still being compared at the activation, the list ends, and can be repeated.
+The writer of format version 2 does the same with its rounds, where the stream's head takes the role of I3. At the activation it first completes the comparisons of repeats.
 
 Keys that 0.8.0 has left after a gap are still compared first. Callers that choose their own keys keep independent entries.
 

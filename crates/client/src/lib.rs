@@ -72,7 +72,7 @@ pub use self::documents::{
 pub use self::error::{AppendError, Error, NodeError, Rejection};
 pub use self::evidence::EvidenceReader;
 pub use self::input_check::{InputCheck, InputError};
-pub use self::keyed::{KeyedEntry, KeyedRecord, KeyedWriter, PendingKeyedAppend};
+pub use self::keyed::{KeyComparison, KeyedEntry, KeyedRecord, KeyedWriter, PendingKeyedAppend};
 pub use self::line_formatter::{
     format_dated_receipts, format_evidence_line, format_line, format_receipts,
     format_receipts_in_parallel, format_self_contained_line,

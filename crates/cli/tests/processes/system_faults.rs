@@ -8,8 +8,8 @@ use std::time::{Duration, SystemTime};
 
 use nuvale_consensus::SpooledVote;
 use nuvale_testkit::local_cluster::ClusterSpecification;
+use nuvale_types::NodeId;
 use nuvale_types::encoding::decode;
-use nuvale_types::{NodeId, SignedStatement};
 use tokio::process::Child;
 
 use crate::support::{EXECUTABLE, Invocation, Load, Outcome, TIMEOUT, TestCluster, wait_until};

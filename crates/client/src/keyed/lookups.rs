@@ -127,7 +127,11 @@ impl Client {
     }
 
     /// Repeats the lookup until each key has a verdict. A node cannot tell for some seconds after its start.
-    async fn decide_keys(&self, digests: &[KeyDigest], min_size: u64) -> Result<KeyTally, Error> {
+    pub(super) async fn decide_keys(
+        &self,
+        digests: &[KeyDigest],
+        min_size: u64,
+    ) -> Result<KeyTally, Error> {
         let is_finished =
             |tally: &KeyTally| (0..digests.len() as u32).all(|it| tally.find_verdict(it).is_some());
         let stated_error = Mutex::new(Error::NoAgreement);
@@ -146,7 +150,7 @@ impl Client {
     }
 
     /// Returns a size that includes every entry that was acknowledged before the call. The client then knows its epoch.
-    async fn confirm_ledger_size(&self) -> Result<u64, Error> {
+    pub(super) async fn confirm_ledger_size(&self) -> Result<u64, Error> {
         match self.acquire_quorum_access().await? {
             QuorumAccess::SharedSize(size) => Ok(size),
             QuorumAccess::Direct(_guard) => {

@@ -5,7 +5,9 @@
 //! version 2 takes the [`single_stream`] writer instead.
 
 mod bulk;
+mod comparison;
 mod driver;
+mod input_window;
 mod lookups;
 mod originals;
 mod outcome;
@@ -22,10 +24,14 @@ use nuvale_flow::Timestamp;
 use nuvale_types::envelope::KeyDigest;
 use nuvale_types::{Envelope, EnvelopeError, MemberId};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::timeout_at;
 
+#[doc(hidden)]
+pub use self::comparison::KeyComparison;
+use self::input_window::InputWindow;
 pub use self::outcome::KeyedEntry;
+use self::outcome::QueuePermit;
 pub use self::record::KeyedRecord;
 use self::shared::SharedQueue;
 use crate::clock::{convert_to_instant, read_time};
@@ -44,7 +50,7 @@ pub type PendingKeyedAppend = BoxFuture<'static, Result<KeyedEntry, AppendError>
 ///
 /// The writers of one [`Client`] and runtime share their lookups and submissions.
 #[derive(Clone)]
-pub struct KeyedWriter(Arc<WriterState>);
+pub struct KeyedWriter(Arc<WriterState>, Option<Arc<InputWindow>>);
 
 struct WriterState {
     queue: Arc<SharedQueue>,
@@ -68,7 +74,7 @@ impl Client {
         let find_running = |state: Arc<WriterState>| (!state.queue.has_failed()).then_some(state);
         if let Some(state) = states.find_map(|(_, it)| find_running(it.upgrade()?.downcast().ok()?))
         {
-            return Ok(KeyedWriter(state));
+            return Ok(KeyedWriter(state, None));
         }
         let writer = self.start_keyed_writer(member_id)?;
         writers.push((runtime_id, Arc::downgrade(&writer.0) as _));
@@ -87,7 +93,7 @@ impl Client {
     fn start_keyed_writer(&self, member_id: MemberId) -> Result<KeyedWriter, Error> {
         let queue = driver::start_driver(self.clone(), member_id, allocate_task()?);
         let budget = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
-        Ok(KeyedWriter(Arc::new(WriterState { queue, budget })))
+        Ok(KeyedWriter(Arc::new(WriterState { queue, budget }), None))
     }
 }
 
@@ -128,26 +134,39 @@ impl KeyedWriter {
         &self,
         entries: impl IntoIterator<Item = (Envelope, Bytes)>,
     ) -> Vec<Result<KeyedEntry, AppendError>> {
+        let writer = &self.with_input_window();
         #[expect(
             clippy::async_yields_async,
             reason = "the outcome is awaited after later entries are queued"
         )]
         let queue_entry = |(envelope, payload): (Envelope, Bytes)| async move {
-            self.append_when_ready(&envelope, &payload).await
+            writer.append_when_ready(&envelope, &payload).await
         };
         bulk::append_entries(entries, queue_entry).await
+    }
+
+    /// The same writer for one caller with a long input. Its `append_when_ready` also waits while more of
+    /// that input is queued than has had outcomes in an eighth of the timeout.
+    #[doc(hidden)]
+    pub fn with_input_window(&self) -> Self {
+        let window = InputWindow::new(self.0.queue.client.0.options.timeout);
+        Self(self.0.clone(), Some(Arc::new(window)))
     }
 
     async fn reserve_space(
         &self,
         length: usize,
         deadline: Timestamp,
-    ) -> Result<OwnedSemaphorePermit, Rejection> {
+    ) -> Result<QueuePermit, Rejection> {
         let (budget, cost) =
             (&self.0.budget, (length + ENTRY_OVERHEAD_BYTES).min(MAX_QUEUED_BYTES));
+        let window_permit = match &self.1 {
+            Some(window) => Some(window.acquire_permit(cost, deadline).await),
+            None => None,
+        };
         let permit = budget.clone().acquire_many_owned(cost as u32);
         match timeout_at(convert_to_instant(deadline), permit).await {
-            Ok(permit) => Ok(permit.expect("the budget stays open")),
+            Ok(permit) => Ok((permit.expect("the budget stays open"), window_permit)),
             Err(_) => Err(Rejection::NotSent(self.0.queue.get_timeout_cause())),
         }
     }

@@ -14,7 +14,7 @@ use super::shared::SharedQueue;
 use crate::{Client, CommittedEntry, Error};
 
 /// The entries that one request names. They fit into a frame.
-const MAX_READ_ENTRIES: usize = 160;
+pub(super) const MAX_READ_ENTRIES: usize = 160;
 /// A read without a page for this long may need an archive that is out of reach.
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// I7: no key expires sooner.

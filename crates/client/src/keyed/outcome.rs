@@ -5,6 +5,7 @@ use std::sync::Arc;
 use nuvale_flow::{KeyError, KeyedCommit};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use super::input_window::WindowPermit;
 use crate::committed::StreamProof;
 use crate::{AppendError, CommittedEntry, Error, Rejection};
 
@@ -23,8 +24,10 @@ pub(super) struct Reply {
     /// Only the writer of format version 2 sends `None`, if the entry has expired unsent.
     pub sender: oneshot::Sender<Option<Outcome>>,
     /// The entry's share of the queue.
-    pub _permit: OwnedSemaphorePermit,
+    pub _permit: QueuePermit,
 }
+
+pub(super) type QueuePermit = (OwnedSemaphorePermit, Option<WindowPermit>);
 
 /// `get_cause` explains why an entry has no verdict.
 pub(super) fn convert_outcome(

@@ -9,9 +9,9 @@ use nuvale_flow::{KeyAction, KeyQueue, Timestamp};
 use nuvale_types::MemberId;
 use nuvale_types::envelope::KeyDigest;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 
-use super::outcome::{Outcome, Reply, convert_outcome};
+use super::outcome::{Outcome, QueuePermit, Reply, convert_outcome};
 use super::single_stream::{KeyedRequest, ListOrder, RoundFailure};
 use crate::clock::read_time;
 use crate::committed::StreamProof;
@@ -62,7 +62,7 @@ impl SharedQueue {
         &self,
         (digest, stored): (KeyDigest, Bytes),
         deadline: Timestamp,
-        _permit: OwnedSemaphorePermit,
+        _permit: QueuePermit,
     ) -> BoxFuture<'static, Outcome> {
         let (sender, receiver) = oneshot::channel();
         let (reply, mut state) = (Reply { sender, _permit }, self.state.lock());
@@ -97,7 +97,7 @@ impl SharedQueue {
         requests.sort_by_key(|request| (request.find_list_index(), request.deadline));
         let State { queue, list_order, .. } = &mut *state;
         let queue = queue.as_mut().expect("the task is running");
-        // An earlier entry of a list may still be compared with its original, which the queue would not wait for.
+        // The queue would not wait for an earlier entry of a list that is not among them.
         let may_continue =
             list_order.is_continued_by(requests.iter().filter_map(KeyedRequest::find_list_index));
         requests.into_iter().for_each(|request| request.move_to_queue(queue, now));

@@ -33,9 +33,11 @@ impl Client {
                 answers.lock().insert(signed.node_id, (epoch, cutoff, signed));
                 Ok((epoch, cutoff))
             };
-            let agreed = self.ask_until_count_agrees(|quorums| quorums.quorum, ask_node).await?;
-            // A new epoch may need more signatures, or those of other nodes.
-            if agreed.0 == epoch {
+            let agreement = self.ask_until_count_agrees(|quorums| quorums.quorum, ask_node);
+            // A new epoch needs new signatures, also of the nodes that have answered.
+            if let Some(agreed) = self.run_in_epoch(epoch, agreement).await.transpose()?
+                && agreed.0 == epoch
+            {
                 let answers = std::mem::take(&mut *answers.lock()).into_values();
                 let signatures =
                     answers.filter(|it| (it.0, it.1) == agreed).map(|it| it.2).collect();

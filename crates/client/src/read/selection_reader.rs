@@ -11,8 +11,9 @@ use nuvale_types::limits::MAX_READ_LEAVES;
 use nuvale_types::{MemberId, Position, Receipt};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::page_limit::PageCountLimit;
 use super::position_search::PositionSearch;
-use super::query::PageRequest;
+use super::query::{PageRequest, Query};
 use super::selection_query::SelectionQuery;
 use super::subscription::Subscription;
 use super::times::TimeRange;
@@ -71,6 +72,7 @@ pub struct SelectionReader {
     search: Option<PositionSearch>,
     /// What remains to be read. Absent before the first page.
     ranges: Option<VecDeque<Range<u64>>>,
+    page_limit: PageCountLimit,
     next_request_time: Option<Instant>,
     /// Delivers the last range of a follower, since that time.
     subscription: Option<(Subscription, Instant)>,
@@ -92,6 +94,7 @@ impl SelectionReader {
             is_following: false,
             search: None,
             ranges: None,
+            page_limit: PageCountLimit::default(),
             next_request_time: None,
             subscription: None,
             pushed_receipts: Vec::new(),
@@ -191,7 +194,7 @@ impl SelectionReader {
             if let Some(time) = self.next_request_time.take() {
                 sleep_until(time).await;
             }
-            let max_count = max_count.min(MAX_READ_LEAVES);
+            let max_count = max_count.min(MAX_READ_LEAVES).min(self.page_limit.max_count);
             let (request, started_at) = (
                 PageRequest { start: range.start, max_count, range_end: range.end },
                 Instant::now(),
@@ -199,13 +202,25 @@ impl SelectionReader {
             let min_size = if self.is_following { 0 } else { range.end };
             let query =
                 SelectionQuery { selector: self.selector.clone(), min_size, awaits_entry: false };
-            let page = match self.is_following {
+            let result = match self.is_following {
                 true => {
                     let long_poll = SelectionQuery { awaits_entry: true, ..query.clone() };
-                    self.client.poll_page(&long_poll, &query, request).await?
+                    self.client.poll_page(&long_poll, &query, request).await
                 }
-                false => self.client.read_page(&query, request).await?,
+                false => self.client.read_page(&query, request).await,
             };
+            let page = match result {
+                Err(error) if self.page_limit.handle_error(&self.client, &error) => {
+                    stalled_since = None;
+                    continue;
+                }
+                result => result?,
+            };
+            // A page at the tip is short, and its duration may be that of a long poll.
+            if !page.is_at_tip {
+                let entry_costs = SelectionQuery::iter_item_costs(&page);
+                self.page_limit.record_page(entry_costs, started_at.elapsed());
+            }
             if page.is_at_tip || page.end_position > range.start {
                 stalled_since = None;
             } else if stalled_since.get_or_insert(started_at).elapsed()

@@ -95,9 +95,11 @@ impl Client {
                 answers.lock().insert(signed.node_id, (stated.clone(), signed));
                 Ok(stated)
             };
-            let agreed = self.ask_until_agreement(ask_node).await?;
-            // A new epoch may need more signatures, or those of other nodes.
-            if agreed.epoch == epoch {
+            let agreement = self.ask_until_agreement(ask_node);
+            // A new epoch needs new signatures, also of the nodes that have answered.
+            if let Some(agreed) = self.run_in_epoch(epoch, agreement).await.transpose()?
+                && agreed.epoch == epoch
+            {
                 let answers = std::mem::take(&mut *answers.lock()).into_values();
                 let signatures = answers.filter(|it| it.0 == agreed).map(|it| it.1).collect();
                 return Ok((agreed, signatures));

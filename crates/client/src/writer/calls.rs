@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use nuvale_api::event_loop::{Readiness, Registry};
 use nuvale_api::proto::AppendResponse;
 use nuvale_flow::limits::BACKGROUND_TIMEOUT;
-use nuvale_flow::{CallId, ProvedEntry, Response, StreamQuery};
+use nuvale_flow::{
+    CallId, ProvedEntry, Response, StreamQuery, get_max_transfer_duration, get_queue_cost,
+};
 use nuvale_types::{NodeId, StreamKey, VerifiedCertificate, VerifyError};
 use tokio::time::timeout;
 
@@ -175,8 +177,14 @@ impl Calls {
             let mut entries = node.clone().read_stream(stream, query, choice).await?;
             let duration = start_time.elapsed();
             if choice == CertificateChoice::Earliest {
+                // A page that the writer's own limit has ended is complete, and needs no copies from other nodes.
+                let page_bytes: usize = entries.iter().map(|it| get_queue_cost(&it.payload)).sum();
+                let requested_count = match page_bytes >= max_page_bytes / 2 {
+                    true => entries.len() as u64,
+                    false => get_requested_count(query),
+                };
                 node.client
-                    .confirm_receipt_times(node.id, &mut entries, get_requested_count(query))
+                    .confirm_receipt_times(node.id, &mut entries, requested_count)
                     .await
                     .map_err(|error| NodeError::Unavailable(error.to_string()))?;
             }
@@ -206,8 +214,13 @@ impl Calls {
         self.states.iter().filter_map(move |(call_id, node_id, state)| {
             let age = state.query.as_ref().and(state.query_start_time)?.elapsed();
             let meter = client.0.connections.get_meter(*node_id);
-            (age < max_silence || age < timeout && meter.has_received_within(max_silence))
-                .then_some(*call_id)
+            let is_active = match client.is_pinned() {
+                true => {
+                    age < max_silence || age < timeout && meter.has_received_within(max_silence)
+                }
+                false => age < get_max_transfer_duration(timeout) && meter.is_receiving(),
+            };
+            is_active.then_some(*call_id)
         })
     }
 

@@ -226,8 +226,9 @@ impl Driver {
                 self.writer.handle_permanent_error();
             }
         }
-        // A pinned writer's hedge asks the same node, and its page would delay the next on the client's link.
-        if self.client.is_pinned() {
+        // A hedge's copy of a page would delay that page on the client's link. Other writers need only short pages,
+        // so a faulty node must not hold them with padding.
+        if self.client.is_pinned() || self.inbox.may_repeat_entries() {
             for call_id in self.calls.iter_active_queries(&self.client) {
                 self.writer.handle_transfer(call_id);
             }

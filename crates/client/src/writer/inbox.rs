@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 
 use super::event_loop::TaskHandle;
-use super::window::AdmissionWindow;
+use super::window::{AdmissionWindow, MAX_WINDOW_BYTES};
 use super::{Completion, CompletionCallback, ConditionalOutcome, StreamOptions};
 use crate::clock::{convert_to_instant, read_time};
 use crate::{AppendError, Client, CommittedEntry, Error, NodeError, Rejection};
@@ -175,7 +175,7 @@ impl Inbox {
             arrival_time: None,
             backlog: Backlog::default(),
             node_id: NodeId::default(),
-            window: AdmissionWindow::new(client.0.options.timeout),
+            window: AdmissionWindow::new(client.0.options.timeout, MAX_WINDOW_BYTES),
             last_deadline: Timestamp::ZERO,
             last_unchained_deadline: Timestamp::ZERO,
             early_deadlines: VecDeque::new(),
@@ -451,6 +451,10 @@ impl Inbox {
 
     pub fn convert_rejection(&self, rejection: Rejection) -> AppendError {
         self.state.lock().convert_rejection(rejection)
+    }
+
+    pub fn may_repeat_entries(&self) -> bool {
+        self.has_fixed_sequences && self.state.lock().may_repeat_entries
     }
 
     pub fn get_last_deadline(&self) -> Timestamp {

@@ -7,12 +7,13 @@ use nuvale_flow::Timestamp;
 /// An entry can wait for one window, and then commit with the next.
 const MIN_WINDOW_BYTES: usize = 128 << 10;
 /// Twice what a writer has in flight.
-const MAX_WINDOW_BYTES: usize = 8 << 20;
+pub(super) const MAX_WINDOW_BYTES: usize = 8 << 20;
 const INTERVALS_PER_TIMEOUT: u32 = 8;
 
 /// What the writer has committed in an eighth of the timeout, so that each entry keeps most of its timeout
 /// on a slow link too. On a fast one, it doubles with each round trip.
-pub(super) struct AdmissionWindow {
+pub(crate) struct AdmissionWindow {
+    max_bytes: usize,
     interval: Duration,
     interval_end: Timestamp,
     /// Of the current interval and of the one before it.
@@ -21,8 +22,9 @@ pub(super) struct AdmissionWindow {
 }
 
 impl AdmissionWindow {
-    pub fn new(timeout: Duration) -> Self {
+    pub fn new(timeout: Duration, max_bytes: usize) -> Self {
         Self {
+            max_bytes,
             interval: timeout / INTERVALS_PER_TIMEOUT,
             interval_end: Timestamp::ZERO,
             current_bytes: 0,
@@ -39,6 +41,6 @@ impl AdmissionWindow {
     }
 
     pub fn get_limit_bytes(&self) -> usize {
-        self.current_bytes.max(self.previous_bytes).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+        self.current_bytes.max(self.previous_bytes).clamp(MIN_WINDOW_BYTES, self.max_bytes)
     }
 }

@@ -12,6 +12,7 @@ use nuvale_types::{
 };
 use serde_json::{Value, json};
 
+use crate::keyed_requests::{LONG_TIMEOUT, build_client};
 use crate::mock::{Behavior, MockCluster, STREAM, build_payloads};
 
 fn sign_cutoff(
@@ -137,4 +138,21 @@ async fn a_later_line_that_proves_the_end_of_an_epoch_invalidates_a_cutoff_of_it
     });
     assert_eq!(results, [(None, true), (None, false), (None, true)]);
     proof.includes(&receipt, &epochs).unwrap_err();
+}
+
+/// Node 0 signs in the first epoch. The quorum of the second needs it again, because node 3 never answers.
+#[tokio::test]
+async fn a_cutoff_asks_a_node_again_after_a_change_of_the_configuration() {
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().commit_entries(STREAM, &build_payloads("entry", 3));
+    (1..4).for_each(|node_index| mock.set_behavior(node_index, Behavior::Recovering));
+    let client = build_client(&mock, LONG_TIMEOUT);
+    let change_configuration = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        mock.lock_ledger().change_configuration(mock.genesis.clone());
+        (1..3).for_each(|node_index| mock.set_behavior(node_index, Behavior::Honest));
+    };
+    let proof = client.prove_cutoff(UNIX_EPOCH + Duration::from_millis(1));
+    let proof = tokio::time::timeout(Duration::from_secs(60), proof);
+    assert_eq!(tokio::join!(proof, change_configuration).0.unwrap().unwrap().epoch, Epoch(1));
 }

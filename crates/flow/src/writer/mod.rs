@@ -258,9 +258,10 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             call.has_query = false;
             let (has_lookup, sequence) =
                 (self.machine.has_lookup(), self.machine.get_next_sequence());
+            let is_stale = self.machine.is_stale_page(query, &page);
             self.resolve_entries(now, apply_page(page));
             if has_lookup {
-                self.record_hedge_result(call_id, true, now);
+                self.record_hedge_result(call_id, !is_stale, now);
             } else if self.machine.get_next_sequence() > sequence {
                 self.record_standby_progress(call_id, now);
             }

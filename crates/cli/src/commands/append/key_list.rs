@@ -6,9 +6,8 @@
 
 use std::ops::Range;
 
-use anyhow::{Context, bail};
-use futures::future::try_join_all;
-use nuvale_client::{AppendError, Client, Envelope, KeyedWriter, Rejection};
+use anyhow::bail;
+use nuvale_client::{Client, Envelope, KeyComparison, Rejection};
 
 use super::convert_append_error;
 use super::input::{Payload, Payloads};
@@ -71,40 +70,29 @@ impl KeyList {
 
     /// Fails if the first key is unused and a later key has the only entry of `payloads`, which it returns. Other
     /// entries under later keys are no error, because a caller may use such keys for payments of their own.
-    pub async fn check_single_file(
-        &mut self,
-        writer: &KeyedWriter,
-        payloads: Payloads,
-    ) -> anyhow::Result<Payloads> {
-        let (payloads, envelope) = (Vec::from_iter(payloads), self.envelope.clone());
+    pub async fn check_single_file(&mut self, payloads: Payloads) -> anyhow::Result<Payloads> {
+        let payloads = Vec::from_iter(payloads);
         if let [Ok(payload)] = &payloads[..]
             && let committed @ [false, ..] = self.fetch_committed_keys(0).await?
         {
-            let compare_entry = async |index: u64| {
-                let envelope = build_envelope(&envelope, index);
-                match writer.append_when_ready(&envelope, &payload.bytes).await.await {
-                    Ok(_) => bail!(
-                        "the input is committed as entry {} of this idempotency key: repeat the whole list",
-                        index + 1
-                    ),
-                    Err(AppendError::Rejected(Rejection::KeyConflict { .. })) => Ok(()),
-                    Err(error) => Err(convert_append_error(error)),
-                }
-            };
             let indexes = (0..).zip(committed).filter(|(_, it)| **it).map(|(index, _)| index);
             for indexes in Vec::from_iter(indexes).chunks(MAX_CONCURRENT_COMPARISONS) {
-                try_join_all(indexes.iter().map(|index| compare_entry(*index))).await?;
+                let entries = indexes.iter().map(|index| (*index, payload.clone())).collect();
+                let comparisons = self.compare_entries(entries).await?;
+                if let Some((index, _)) = comparisons.iter().find(|it| it.1 == KeyComparison::Equal)
+                {
+                    bail!(
+                        "the input is committed as entry {} of this idempotency key: repeat the whole list",
+                        index + 1
+                    );
+                }
             }
         }
         Ok(Box::new(payloads.into_iter()))
     }
 
     /// Like [`KeyList::check_later_keys`], for an input that can be read only once. Returns all its entries.
-    pub async fn check_pipe(
-        &mut self,
-        writer: &KeyedWriter,
-        mut payloads: Payloads,
-    ) -> anyhow::Result<Payloads> {
+    pub async fn check_pipe(&mut self, mut payloads: Payloads) -> anyhow::Result<Payloads> {
         let committed = self.fetch_committed_keys(0).await?;
         let count = committed.iter().rposition(|it| *it).map_or(0, |index| index + 1);
         if !committed[..count].contains(&false) {
@@ -115,7 +103,7 @@ impl KeyList {
         ));
         let buffered: Vec<Payload> = payloads.by_ref().take(count).collect::<Result<_, _>>()?;
         let entries = (0..).zip(buffered.clone().into_iter().map(Ok));
-        self.check_later_keys(writer, entries, buffered.len() as u64).await?;
+        self.check_later_keys(entries, buffered.len() as u64).await?;
         Ok(Box::new(buffered.into_iter().map(Ok).chain(payloads)))
     }
 
@@ -123,11 +111,9 @@ impl KeyList {
     /// `entries`, which have their indexes, before the unused one is appended.
     pub async fn check_later_keys(
         &mut self,
-        writer: &KeyedWriter,
         entries: impl Iterator<Item = (u64, anyhow::Result<Payload>)>,
         entry_count: u64,
     ) -> anyhow::Result<()> {
-        let envelope = self.envelope.clone();
         let committed = self.fetch_committed_keys(entry_count).await?;
         let (listed, beyond) = committed.split_at(entry_count as usize);
         let Some(unused_index) = listed.iter().position(|it| !it) else { return Ok(()) };
@@ -138,20 +124,36 @@ impl KeyList {
             );
         }
         let later_count = listed[unused_index..].iter().filter(|it| **it).count();
+        let listed = listed.to_vec();
         let is_compared = |index: usize| index > unused_index && listed.get(index) == Some(&true);
-        let entries = entries.filter(|(index, _)| is_compared(*index as usize));
-        let mut outcomes = Vec::new();
-        for (index, payload) in entries.take(later_count) {
-            let outcome =
-                writer.append_when_ready(&build_envelope(&envelope, index), &payload?.bytes).await;
-            outcomes.push(async move {
-                let result = outcome.await.map(drop).map_err(convert_append_error);
-                result.with_context(|| format!("entry {} of the input", index + 1))
-            });
-            if outcomes.len() == MAX_CONCURRENT_COMPARISONS {
-                try_join_all(outcomes.drain(..)).await?;
+        let mut entries =
+            entries.filter(|(index, _)| is_compared(*index as usize)).take(later_count);
+        loop {
+            let chunk = entries.by_ref().take(MAX_CONCURRENT_COMPARISONS);
+            let chunk: Vec<_> =
+                chunk.map(|(index, it)| anyhow::Ok((index, it?))).collect::<Result<_, _>>()?;
+            if chunk.is_empty() {
+                return Ok(());
+            }
+            for (index, comparison) in self.compare_entries(chunk).await? {
+                if let KeyComparison::Different { position } = comparison {
+                    let error = convert_append_error(Rejection::KeyConflict { position });
+                    return Err(error.context(format!("entry {} of the input", index + 1)));
+                }
             }
         }
-        try_join_all(outcomes).await.map(drop)
+    }
+
+    /// Each entry and each result has the index of its key.
+    async fn compare_entries(
+        &self,
+        entries: Vec<(u64, Payload)>,
+    ) -> anyhow::Result<Vec<(u64, KeyComparison)>> {
+        let add_envelope = |(index, it): (u64, Payload)| {
+            (index, (build_envelope(&self.envelope, index), it.bytes))
+        };
+        let (indexes, entries): (Vec<_>, Vec<_>) = entries.into_iter().map(add_envelope).unzip();
+        let comparisons = self.client.compare_keyed_entries(&entries).await;
+        Ok(indexes.into_iter().zip(comparisons.map_err(convert_append_error)?).collect())
     }
 }

@@ -31,7 +31,6 @@ type KeyedEntries = Box<dyn Iterator<Item = anyhow::Result<(Envelope, Payload)>>
 /// Also returns whether the input is a list.
 pub async fn number_entries(
     client: &Client,
-    writer: &KeyedWriter,
     input: Input,
     envelope: Envelope,
 ) -> anyhow::Result<(KeyedEntries, bool)> {
@@ -61,12 +60,12 @@ pub async fn number_entries(
     let known_count = if is_list { input.is_regular().then_some(entry_count) } else { Some(1) };
     let mut list = KeyList::new(client, &envelope, known_count);
     let payloads = if !is_list {
-        let check = list.check_single_file(writer, input.into_payloads()?);
+        let check = list.check_single_file(input.into_payloads()?);
         check.await.context("nothing was appended")?
     } else if !input.is_regular() {
-        list.check_pipe(writer, input.into_payloads()?).await.context("nothing was appended")?
+        list.check_pipe(input.into_payloads()?).await.context("nothing was appended")?
     } else {
-        let check = list.check_later_keys(writer, input.read_regular_files()?, entry_count);
+        let check = list.check_later_keys(input.read_regular_files()?, entry_count);
         check.await.context("nothing was appended")?;
         input.into_payloads()?
     };

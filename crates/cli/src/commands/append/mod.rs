@@ -104,12 +104,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let mut writer = session.client.open_keyed_writer().await?;
         let (entries, is_list) = match records {
             Some(path) => (read_records(&session.client, path).await?, false),
-            None => number_entries(&session.client, &writer, input, envelope).await?,
+            None => number_entries(&session.client, input, envelope).await?,
         };
         if is_list {
             writer = session.client.open_key_list_writer().await?;
         }
-        let repeats = Arc::<Repeats>::default();
+        let (writer, repeats) = (writer.with_input_window(), Arc::<Repeats>::default());
         let queue = start_input_thread({
             let repeats = repeats.clone();
             move |sender| queue_keyed_entries(entries, is_list, writer, repeats, sender)

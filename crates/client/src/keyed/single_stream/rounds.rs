@@ -2,12 +2,13 @@
 
 use std::collections::VecDeque;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
 use nuvale_flow::Timestamp;
 use nuvale_types::{StreamHead, StreamKey};
-use tokio::sync::mpsc;
+use tokio::sync::{RwLock, mpsc};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::lookup::{Lookup, LookupLength};
@@ -44,6 +45,8 @@ pub struct Rounds {
     /// They have failed because of another entry, and precede `waiting` once the pipeline is empty.
     retried: Vec<KeyedRequest>,
     pipeline: Pipeline,
+    /// Each task that compares repeats of a list has a read guard.
+    comparison_lock: Arc<RwLock<()>>,
     recent_keys: RecentKeys,
     turns: Turns,
     /// Opened for the first absent key.
@@ -68,6 +71,7 @@ impl Rounds {
             is_list: false,
             retried,
             pipeline,
+            comparison_lock: Arc::default(),
             recent_keys: RecentKeys::default(),
             turns,
             writer,
@@ -87,6 +91,8 @@ impl Rounds {
                 while let Some((request, outcome)) = self.pipeline.take_outcome().await {
                     self.handle_outcome(request, outcome);
                 }
+                // The next writer cannot hold a list's entries until those outcomes.
+                drop(self.comparison_lock.write().await);
                 return Some(self.retried.into_iter().chain(self.waiting).collect());
             }
             self.wait_for_overlap_or_outcomes(requests).await;
@@ -196,12 +202,18 @@ impl Rounds {
 
     /// Each request has the sequence number of its key.
     fn spawn_repeats(&self, repeats: Vec<(u64, KeyedRequest)>) {
-        if !repeats.is_empty() {
+        if let Some((_, first)) = repeats.first() {
+            let lock = first.list_entry.as_ref().map(|_| self.comparison_lock.clone());
+            let guard = lock.map(|it| it.try_read_owned().expect("only this task writes"));
             let now = read_time();
             let repeats = repeats.into_iter().filter_map(|(sequence, request)| {
                 Some((sequence, request.enter_stage(Stage::Repeating, now)?))
             });
-            tokio::spawn(resolve_repeats(self.client.clone(), self.stream, repeats.collect()));
+            let comparison = resolve_repeats(self.client.clone(), self.stream, repeats.collect());
+            tokio::spawn(async move {
+                comparison.await;
+                drop(guard);
+            });
         }
     }
 

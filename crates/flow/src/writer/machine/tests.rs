@@ -353,3 +353,23 @@ fn a_submission_that_a_page_proves_in_part_is_not_resent() {
     }
     assert!(world.poll_transmissions(0).is_empty());
 }
+
+#[test]
+fn a_late_copy_of_a_page_does_not_end_a_repeat() {
+    let mut world = World::new(true);
+    for writer_index in 0..2 {
+        world.append_entries(writer_index, 3);
+    }
+    world.answer_query(0, 0);
+    let original = world.poll_transmissions(0).remove(0);
+    assert!(world.execute_submission(&original.submission));
+    let (machine, now) = (&mut world.writers[1].machine, world.now);
+    let query = machine.get_query(now).unwrap();
+    for _ in 0..2 {
+        machine.handle_page(query, world.ledger[..1].to_vec());
+        assert!(matches!(
+            machine.get_query(now),
+            Some(StreamQuery::Range { from_sequence: 1, .. })
+        ));
+    }
+}

@@ -1,0 +1,18 @@
+# Hedges copied every page of a repeat
+
+**Found by:** an independent test of clients. It was a regression within this release: bf10fef6 passed 9 of 10 runs.
+
+**How it showed:** A file that `--first-sequence` appends in 10 s at 1 to 5 Mbit/s could not be repeated or resumed, in 13 of 13 runs.
+
+**Cause:** An unpinned writer hedged each page after 25 ms, so up to three copies shared the link. Each copy counted as a win, also a late one, which moved the writer. A late copy also ended the lookup, so committed entries
+were signed and sent again. Until [a chain's timeouts were fixed](bug-chain-entry-outlasted-its-timeout.md), each page had extended them, which hid this.
+
+**Fix:** A writer that may be repeating entries sends no hedge while its page arrives, by the rule of readers. Other writers still do, or a faulty node could hold any of them with a refusal and padding.
+A page whose entries are all proved changes nothing, and loses its hedge.
+
+That alone passed the new test, and not the finder's script. A page that the writer's own byte limit had ended counted as short, so two further nodes were asked for copies to confirm its times, and the hedges resumed
+meanwhile. Such a page now counts as complete.
+
+**Cost:** A faulty node that keeps sending can hold a repeat at its own rate, unless its pages are short. It causes no timeout, because the pages shrink.
+
+**Tests:** `a_repeat_requests_no_copies_of_the_pages_that_are_arriving`, whose 7 pages take 8 queries instead of 41, and `a_late_copy_of_a_page_does_not_end_a_repeat`.

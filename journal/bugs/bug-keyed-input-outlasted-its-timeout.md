@@ -1,0 +1,19 @@
+# A keyed file never completed on a slow link
+
+**Found by:** an independent test of clients, on a link of 10 Mbit/s and on one with a round trip of 150 ms.
+
+**How it showed:** Five attempts at 30,000 payments of 1 KB all exited 3, and stayed at 9,873 committed. The same file with `--first-sequence` took one attempt.
+
+**Cause:** The keyed writer admitted 32 MiB at once, and each entry's timeout began then. A repeat had to fetch the originals within that time too.
+
+**Fix:** The command and `append_many` use the admission window of numbered inputs: what has had outcomes in an eighth of the timeout.
+
+| Option | Outcome |
+|---|---|
+| One window for the whole writer | Not built. A hundred repeats that wait for an unreachable archive would block a gateway's other requests |
+| Double the window in each interval without an outcome | Not built. At 0.5 Mbit/s one window takes longer than an interval, so it would grow until entries time out |
+| **A window per input, which does not apply after half of the timeout without an outcome** | Chosen |
+
+**Cost:** An input starts with 128 KiB and doubles per round trip. Entries that wait for an archive delay the later ones of their input by up to half of the timeout, and in an outage `append_many` can take 1.5 timeouts.
+
+**Test:** `a_keyed_input_that_outlasts_the_timeout_commits_and_can_be_repeated`, in both formats. It fails without the window.
