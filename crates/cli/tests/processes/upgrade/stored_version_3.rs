@@ -132,3 +132,21 @@ async fn the_counter_witness_the_vote_spool_and_a_skip_list_decode() {
     };
     assert!(log.scan(LogOffset::START).map(Result::unwrap).any(has_skip_list));
 }
+
+/// A start replays more of the log without a snapshot that it cannot decode. Both have a key window.
+#[tokio::test]
+async fn a_start_uses_the_local_snapshot_or_else_the_archived_one() {
+    for has_local_snapshot in [true, false] {
+        let (_guard, mut cluster) = open_archived_fixture(UPGRADED_FIXTURE).await;
+        let node_id = NodeId(0);
+        if !has_local_snapshot {
+            let data_directory = cluster.get_state_path(node_id, StatePart::Data);
+            fs::remove_file(data_directory.join("index/snapshot")).unwrap();
+        }
+        cluster.start_node(node_id).unwrap();
+        cluster.wait_for_log(node_id, "committed_size=").await;
+        let log = fs::read_to_string(cluster.get_log_file(node_id)).unwrap();
+        assert!(!log.contains("no usable snapshot"));
+        assert_eq!(log.contains("replaying from an archived snapshot"), !has_local_snapshot);
+    }
+}
