@@ -59,3 +59,15 @@ a lease is safe if its grantor waits. `submit` now does, and first [waits for th
 The client sees the same. Only a proof that a page is complete tells them apart, such as a counter per recipient under each header. That changes execution, snapshots and every verifier. It was not built, so this stays a known issue.
 
 `status` needs no lease. It asks every node, and follows any that shows a later epoch. If it reaches only faulty ones, its summary names the others as unreachable, and never says that no action is needed.
+
+## Inboxes without a quorum
+
+A page that has every position of its range proves itself, and is read without a quorum. Any other page claims that the skipped leaves are not the member's, and the member sees only their hashes. Three ways around the lease were rejected on paper:
+
+| Option | Wrong answer |
+|---|---|
+| Print the receipts, which prove themselves, and confirm the count later | A follower resumes after the last position, so it misses an omitted payment for good |
+| Trust `f + 1` voters up to a size that the client has verified earlier | The size is true, but their keys may have been retired and stolen since |
+| Trust all running nodes, if they are fewer than a quorum | A client that an attacker cuts off sees the same, with retired keys in their place |
+
+A proof of each member's count in the header would need no voters, and a new format version. `an_inbox_is_read_without_a_quorum` is expected to fail.

@@ -122,3 +122,17 @@ So the simulations show no gain beyond their noise in those cases. Against scrip
 
 **Costs.** A faulty node can add one hedge delay to its writers' groups, and keep them while it is less than twice as slow as the others, or 25 to 38 ms later. A standby can still win by lying about `is_origin`, and a race now asks one while the writer's node is healthy.
 A return to the preferred node and a suggested move still have no comparison before them, and one win undoes them.
+
+## Limiting one node's group interval by the others'
+
+A faulty node can suggest a long group interval and keep its writers, because that wait is no latency that a hedge could beat. I built a limit for each process: twice the `f + 1`-th highest suggestion of the last second, plus 2 ms,
+once `2f + 1` nodes had made one. Against scripted nodes, it lowered the faulty node's interval from 25 to 2 ms in a process with seven writers. A lone writer has no comparison, and kept 25 ms.
+
+Simulated on `measured` without a fault, at 127,500/s on 4,000 connections for 4 s. Cells are p50 / p99 in ms:
+
+| Seed | 0 | 1 | 5 |
+|---|---|---|---|
+| Without the limit | 101 / 420 | 255 / 742 | 167 / 428 |
+| With it | 101 / 406 | 384 / 1,089 | 175 / 628 |
+
+Seeds 1 and 5 have two machines that cannot keep up. They probably suggest the longest intervals, and need them. That was not traced, and such seeds are noisy. The limit saves some processes 23 ms under a faulty node and may cost honest clusters more, so it was dropped.

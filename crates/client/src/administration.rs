@@ -15,13 +15,17 @@ use nuvale_types::{
     Block, Epoch, FormatVersion, Height, NodeId, NodeIdentity, StreamId, VerifiedCertificate,
     VerifyError, View,
 };
-use tokio::time::timeout;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::client::Node;
 use crate::{Client, Error, NodeError};
 
-/// How long [`Client::get_status`] waits for each node.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// Once an honest node has answered, [`Client::get_status`] gives the others this multiple of that node's response time...
+const RESPONSE_TIME_FACTOR: u32 = 3;
+/// ...or, if that is longer, a tenth of the client's timeout within these limits.
+const MIN_STATUS_WAIT: Duration = Duration::from_secs(1);
+const MAX_STATUS_WAIT: Duration = Duration::from_secs(5);
 
 /// One node's answer to [`Client::get_status`].
 #[derive(Clone, Debug)]
@@ -114,18 +118,20 @@ pub struct BlockPage {
 }
 
 impl Client {
-    /// Asks all voting and standby nodes of the newest epoch in parallel, once each.
+    /// Asks all voting and standby nodes of the newest epoch in parallel, once each. It waits for the client's
+    /// timeout only while at most `max_faulty` nodes have answered.
     pub async fn get_status(&self) -> Vec<NodeReport> {
         // Without retries, a reload in the background would come too late.
-        timeout(STATUS_TIMEOUT, self.cluster().start_epoch_file_reload()).await.ok();
-        let known_epoch = self.cluster().get_committee().epoch();
+        timeout(MIN_STATUS_WAIT, self.cluster().start_epoch_file_reload()).await.ok();
+        let (known_epoch, started_at) = (self.cluster().get_committee().epoch(), Instant::now());
         let reports = self.get_status_of_known_nodes().await;
+        let fetch_timeout = started_at.elapsed().max(self.get_min_status_wait());
         let is_ahead = |report: &&NodeReport| {
             report.status.as_ref().is_ok_and(|status| status.epoch > known_epoch)
         };
         let nodes_ahead = reports.iter().filter(is_ahead);
         for node in nodes_ahead.filter_map(|report| self.get_node(report.node_id).ok()) {
-            let result = timeout(STATUS_TIMEOUT, node.fetch_epochs()).await;
+            let result = timeout(fetch_timeout, node.fetch_epochs()).await;
             if matches!(result, Ok(Ok(()))) && self.cluster().get_committee().epoch() > known_epoch
             {
                 return self.get_status_of_known_nodes().await;
@@ -134,26 +140,43 @@ impl Client {
         reports
     }
 
+    fn get_min_status_wait(&self) -> Duration {
+        (self.0.options.timeout / 10).clamp(MIN_STATUS_WAIT, MAX_STATUS_WAIT)
+    }
+
     async fn get_status_of_known_nodes(&self) -> Vec<NodeReport> {
         let committee = self.cluster().get_committee();
         let identities = committee.configuration().iter_all_nodes();
         let find_node =
             |node: &NodeIdentity| Some((self.get_node(node.id).ok()?, node.client_address.clone()));
         let nodes: Vec<_> = identities.filter_map(find_node).collect();
+        let max_faulty = committee.quorums().max_faulty;
+        let response_times = &watch::Sender::new(Vec::<Duration>::new());
         let requests = nodes.into_iter().map(|(node, address)| async move {
             let node_id = node.id;
             // A slow name server says nothing about the node. The request reports a failed lookup.
             let _ = timeout(self.0.options.timeout, resolve_address(&address)).await;
-            let status = node.get_status(Default::default());
-            let result = timeout(STATUS_TIMEOUT.min(self.0.options.timeout), status);
-            let status = result.await.unwrap_or(Err(NodeError::Timeout));
-            if let Err(error) = &status {
-                self.record_failure(node_id, error);
+            let (started_at, mut receiver) = (Instant::now(), response_times.subscribe());
+            let wait_until_overdue = async {
+                let times = receiver.wait_for(|times| times.len() > max_faulty).await;
+                let honest_time = times.map(|it| it[max_faulty]).expect("the sender outlives it");
+                let wait = self.get_min_status_wait().max(RESPONSE_TIME_FACTOR * honest_time);
+                sleep_until(started_at + wait).await;
+            };
+            let request = timeout(self.0.options.timeout, node.get_status(Default::default()));
+            let status = tokio::select! {
+                biased;
+                result = request => result.unwrap_or(Err(NodeError::Timeout)),
+                () = wait_until_overdue => Err(NodeError::Timeout),
+            };
+            match &status {
+                Ok(_) => response_times.send_modify(|times| times.push(started_at.elapsed())),
+                Err(error) => self.record_failure(node_id, error),
             }
             NodeReport { node_id, status }
         });
         let mut reports = join_all(requests).await;
-        overrule_readiness(&mut reports, committee.quorums().max_faulty);
+        overrule_readiness(&mut reports, max_faulty);
         reports
     }
 

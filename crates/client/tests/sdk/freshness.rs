@@ -286,3 +286,31 @@ async fn a_voter_whose_connection_drops_packets_is_asked_on_a_new_one() {
     mock.stall_connections(1);
     assert_eq!(client.get_next_sequence(STREAM).await.unwrap(), 0);
 }
+
+/// Returns whether each of four nodes, whose responses take `delays_ms`, answers.
+async fn list_status_answers(delays_ms: [u64; 4]) -> Vec<bool> {
+    let mock = MockCluster::start().await;
+    for (node_index, delay_ms) in delays_ms.into_iter().enumerate() {
+        mock.delay_status(node_index, Duration::from_millis(delay_ms));
+    }
+    let options = ClientOptions { timeout: Duration::from_secs(86_400), ..Default::default() };
+    let reports = mock.build_client_with(options).get_status().await;
+    reports.iter().map(|report| report.status.is_ok()).collect()
+}
+
+#[tokio::test]
+async fn a_status_waits_for_distant_nodes_and_not_for_a_silent_one() {
+    // One node, which may be faulty, does not shorten the wait.
+    assert_eq!(list_status_answers([0, 6000, 6000, 86_400_000]).await, [true, true, true, false]);
+}
+
+#[tokio::test]
+async fn a_long_timeout_lets_a_status_wait_for_a_distant_minority() {
+    // A stalled machine can exceed the wait of 5 s. No attempt succeeds with one of 1 s.
+    for _ in 0..10 {
+        if list_status_answers([0, 0, 0, 1500]).await == [true; 4] {
+            return;
+        }
+    }
+    panic!("node 3 has timed out in every attempt");
+}

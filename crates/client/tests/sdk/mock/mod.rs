@@ -149,6 +149,7 @@ pub struct MockNode {
     key_lookup_count: AtomicUsize,
     turn_request_id: Mutex<Option<u64>>,
     stall_signal: Notify,
+    status_delay: Mutex<Duration>,
     link: Arc<link::SharedLink>,
 }
 
@@ -193,6 +194,7 @@ impl MockCluster {
                 serves_framed_reads: false.into(),
                 selection_request_count: 0.into(),
                 key_lookup_count: 0.into(),
+                status_delay: Mutex::default(),
                 turn_request_id: Mutex::default(),
                 stall_signal: Notify::new(),
                 link: link.clone(),
@@ -223,6 +225,10 @@ impl MockCluster {
     /// The node's open connections carry no more bytes, and stay open.
     pub fn stall_connections(&self, node_index: usize) {
         self.nodes[node_index].stall_signal.notify_waiters();
+    }
+
+    pub fn delay_status(&self, node_index: usize, delay: Duration) {
+        *self.nodes[node_index].status_delay.lock() = delay;
     }
 
     pub fn lock_ledger(&self) -> MutexGuard<'_, MockLedger> {

@@ -456,6 +456,10 @@ impl Ledger for MockService {
     }
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Answer<GetStatusResponse> {
+        let delay = *self.0.status_delay.lock();
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
         match self.get_behavior() {
             _ if !request.get_ref().awaits_commit => {}
             Behavior::CommitOnRequest => self.0.ledger.lock().commit_recent_block(),
