@@ -70,7 +70,7 @@ Three others then read the fixes, and attacked them on the real programs. Each f
 | R3: probes count as a stall | None added | A connection's first probe counted too. Sound after that fix |
 | C6: the counter's witness | None added | Sound by reading. No false refusal in 112 exports |
 | C8, J5: enough voters with a key index | None added | Accepted. The refusal has no override |
-| R5: the insertion of blocks | None | It misordered pipelined blocks, and [is reverted](bugs/bug-mixed-backups-and-rebuilds-past-damage.md) |
+| R5: the insertion of blocks | None | It misordered pipelined blocks, and was reverted. [A second version](bugs/bug-mixed-backups-and-rebuilds-past-damage.md) passes that test |
 
 | Argument that no design avoids a limit | Verdict |
 |---|---|
@@ -104,11 +104,9 @@ All are from reading, unless they have a figure.
 | Writers | A standby that lies about `is_origin`. A flood within 20 s of a restart. `append_many_once` gives up if its first 32 MiB all time out. Constant hedges on a near node can postpone a writer's return |
 | Catch-up | Its threads have a low priority, and one wiped node did not catch up in 60 s on saturated cores. Compare with 0.8.0 |
 | Evidence | `StoreEpochs` blocks the consensus thread on a full disk |
-| Epochs | A survivor's `recovery.epochs.json` with a dropped epoch may prevent its start |
 | Keys | After the wipes that follow a signed loss, its members wait while `status` needs no action. A single file is compared only with the next 1,024 keys after a gap that 0.8.0 has left. `fill_gap` reads the archive on the thread that flushes the index. A writer's known length may outlive an unproved tail |
 | Dropped branches | A loss that ends in a plan's uncertified blocks counts as kept. An auditor without the recovery's proof may accept a dropped certificate. `recovery export` may report a dropped history as held. `status --verify` compares no samples between nodes |
-| Signed losses | One node's refusal makes the audit skip blocks that another has restored |
-| Copies | One bucket under two host names may count as two copies. `nuvale node` as root in a service's directory is not refused |
+| Copies | `nuvale node` as root in a service's directory is not refused. A refusal would also stop root in a container with a user's directory |
 
 ## What the fixes cost
 
