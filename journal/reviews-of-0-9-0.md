@@ -104,8 +104,8 @@ All are from reading, unless they have a figure.
 | Writers | A standby that lies about `is_origin`. A flood within 20 s of a restart. `append_many_once` gives up if its first 32 MiB all time out. Constant hedges on a near node can postpone a writer's return |
 | Catch-up | Its threads have a low priority, and one wiped node did not catch up in 60 s on saturated cores. Compare with 0.8.0 |
 | Evidence | `StoreEpochs` blocks the consensus thread on a full disk |
-| Keys | After the wipes that follow a signed loss, its members wait while `status` needs no action. A single file is compared only with the next 1,024 keys after a gap that 0.8.0 has left. `fill_gap` reads the archive on the thread that flushes the index. A writer's known length may outlive an unproved tail |
-| Dropped branches | A loss that ends in a plan's uncertified blocks counts as kept. An auditor without the recovery's proof may accept a dropped certificate. `recovery export` may report a dropped history as held. `status --verify` compares no samples between nodes |
+| Keys | After the wipes that follow a signed loss, its members wait while `status` needs no action. In format version 2, a writer's known length may outlive an unproved tail, which would stop that writer and commit no key twice |
+| Dropped branches | An auditor without the recovery's proof may accept a dropped certificate. `status --verify` compares no samples between nodes |
 | Copies | `nuvale node` as root in a service's directory is not refused. A refusal would also stop root in a container with a user's directory |
 
 ## What the fixes cost
