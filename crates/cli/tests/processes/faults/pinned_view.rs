@@ -1,7 +1,10 @@
 //! Keeps a leader in its view until its fault has occurred. On a busy machine the followers may
 //! replace an honest leader at any time, and a fault of the former leader would have no effect.
 
+use std::cell::OnceCell;
+
 use futures::future::try_join_all;
+use nuvale_client::NodeStatus;
 use nuvale_types::{NodeId, View};
 
 use crate::support::{TestCluster, wait_until};
@@ -37,24 +40,47 @@ async fn set_behaviors(cluster: &TestCluster, node_ids: &[NodeId], behavior: &st
         .unwrap();
 }
 
+async fn fetch_statuses(cluster: &TestCluster) -> Vec<NodeStatus> {
+    let reports = cluster.get_operator_client().get_status().await;
+    reports.into_iter().filter_map(|report| report.status.ok()).collect()
+}
+
+fn has_different_views(statuses: &[NodeStatus]) -> bool {
+    statuses.iter().any(|status| status.view != statuses[0].view)
+}
+
+/// A node counts its own withheld timeout, so a leader change that is under way can leave no view with a quorum.
+async fn complete_leader_change(cluster: &TestCluster) {
+    set_behaviors(cluster, &cluster.list_nodes(), "none").await;
+    let is_complete = async || !has_different_views(&fetch_statuses(cluster).await);
+    wait_until("all nodes are in one view", is_complete).await;
+    set_behaviors(cluster, &cluster.list_nodes(), "withhold-timeouts").await;
+}
+
 impl PinnedView {
     /// Makes all nodes withhold their timeouts, and appends one entry of member 0.
     pub async fn create(cluster: &TestCluster) -> Self {
         let withholding_ids = cluster.list_nodes();
         set_behaviors(cluster, &withholding_ids, "withhold-timeouts").await;
         // The votes for this entry follow the timeouts that are still in flight.
-        let receipts = cluster.append_lines(0, "before the fault").await;
-        let position = receipts[0]["position"].as_u64().unwrap();
+        let position = OnceCell::new();
+        let append = async {
+            let receipts = cluster.append_lines(0, "before the fault").await;
+            position.set(receipts[0]["position"].as_u64().unwrap()).unwrap();
+        };
         let mut statuses = Vec::new();
-        wait_until("all nodes have the entry and are in one view", async || {
-            let reports = cluster.get_operator_client().get_status().await;
-            statuses = reports.into_iter().filter_map(|report| report.status.ok()).collect();
+        let wait = wait_until("all nodes have the entry and are in one view", async || {
+            let position = position.get();
+            statuses = fetch_statuses(cluster).await;
+            if has_different_views(&statuses) {
+                complete_leader_change(cluster).await;
+                return false;
+            }
             statuses.len() == withholding_ids.len()
-                && statuses
-                    .iter()
-                    .all(|it| it.committed_size > position && it.view == statuses[0].view)
-        })
-        .await;
+                && position
+                    .is_some_and(|position| statuses.iter().all(|it| it.committed_size > *position))
+        });
+        tokio::join!(append, wait);
         Self { view: statuses[0].view, leader_id: statuses[0].leader_id, withholding_ids }
     }
 
@@ -104,4 +130,19 @@ pub async fn inject_fault(
         Some(pinned) => pinned.set_fault(cluster, node_id, behavior).await,
         None => super::set_behavior(cluster, node_id, behavior).await,
     }
+}
+
+/// Two nodes send their timeouts, so only the other two have a quorum of them.
+#[tokio::test]
+async fn a_view_is_pinned_during_a_leader_change() {
+    let cluster = TestCluster::start(4).await;
+    let PinnedView { view, leader_id, mut withholding_ids } = PinnedView::create(&cluster).await;
+    withholding_ids.retain(|node_id| *node_id != leader_id);
+    cluster.pause_node(leader_id).unwrap();
+    set_behaviors(&cluster, &withholding_ids[..2], "none").await;
+    let has_left_view =
+        async || cluster.read_metric(withholding_ids[2], "nuvale_view").await > view.0 as f64;
+    wait_until("a follower has left the view", has_left_view).await;
+    cluster.resume_node(leader_id).unwrap();
+    assert!(PinnedView::create(&cluster).await.view > view);
 }
