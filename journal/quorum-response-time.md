@@ -55,6 +55,20 @@ Only transferable proof separates the runs: X and Y would send each report, view
 That was not built. It needs new messages with n² copies of reports, and is still incomplete: a report's chain may be unavailable, and honest nodes may disagree on a header's time.
 Both cases need more than `f` nodes that are faulty or slow at once.
 
+### Four other extensions, tried and dropped
+
+A cell is the time to the first commit. In the second and third case, no view had started for 5 minutes, and two leaders then sent only timeouts and responses. In the third, one of them also responded to a probe from the start of that outage.
+
+| The extension is | Two nodes hide a disk of 9 s | Two leaders stall | They also respond late |
+|---|---|---|---|
+| **4 s per level, as now** | 256 s | 105 s | 105 s |
+| Doubled per level | 72 s | Over 300 s | Not run |
+| At least eight response times of the slowest voter | 54 s | 105 s | Over 300 s |
+| At most that | 154 s | 5 s | Over 300 s |
+| Exactly that | 54 s | 5 s | Over 300 s |
+
+The last meets both known cases, and only because their faulty nodes respond on time. Each option gives the faulty nodes a longer stop than it removes, so none was kept.
+
 ## Options that were only argued
 
 | Option | Why it lost |

@@ -50,6 +50,10 @@ At `4d0ea42`, 15 of 155 scenarios missed a latency limit, and none failed an app
 After a partition of 3 s on the calibrated `measured`, three seeds fail no append at 75,000/s, and p99 is back 3.2, 5.2 and 6.2 s after
 the first commit. At 150,000/s those machines have almost no spare capacity, and 38,762 to 125,623 appends fail.
 
+## Recovery with 100 nodes
+
+The ignored `a_hundred_nodes_recover_from_every_fault_in_groups_of_four` ran once, at acb320ab, and passed. A release build took 53 minutes of CPU time and over 7 GB on three threads.
+
 ## Speed
 
 At first, a second of the peak cost 5.4 s of one core at 7 nodes on `lan`, and 38 s at 100 nodes. The profile is flat. At 7 nodes,
