@@ -363,7 +363,11 @@ impl Pacemaker {
             self.responses.send_probes(participation.writes, &self.config, environment);
         }
         match participation.may_join && self.config.is_voter {
-            true => self.responses.send_responses(participation.writes, &self.config, environment),
+            true => {
+                let (writes, is_link_saturated) =
+                    (participation.writes, self.baseline.link_saturated_at == now);
+                self.responses.send_responses(writes, is_link_saturated, &self.config, environment)
+            }
             false => self.responses.discard_probes(),
         }
         if !participation.may_report {

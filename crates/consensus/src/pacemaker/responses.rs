@@ -11,6 +11,7 @@ use std::time::Duration;
 use nuvale_types::NodeId;
 
 use super::slow_writes::ANNOUNCEMENT_LIFETIME;
+use super::watchdog::RESPONSES_PER_COMMIT;
 use crate::core::WriteCounts;
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
@@ -51,6 +52,7 @@ struct Response {
 #[derive(Clone, Copy, Debug)]
 struct PendingProbe {
     id: u64,
+    arrived_at: Timestamp,
     /// The `requested` counts of the log and of the counter at the probe's arrival.
     write_counts: [u64; 2],
 }
@@ -94,7 +96,11 @@ impl ResponseTimes {
             self.probe_arrival_times.insert(voter_id, now);
         }
         let write_counts = writes.map(|counts| counts.requested);
-        self.pending_probes.entry(voter_id).or_insert(PendingProbe { id, write_counts });
+        self.pending_probes.entry(voter_id).or_insert(PendingProbe {
+            id,
+            arrived_at: now,
+            write_counts,
+        });
     }
 
     pub fn count_probing_voters(&self, since: Timestamp) -> usize {
@@ -105,16 +111,22 @@ impl ResponseTimes {
         self.pending_probes.clear();
     }
 
-    /// Responds to the probes whose writes have completed.
+    /// Responds to the probes whose writes have completed. A probe overtakes the batches on a saturated link, so it
+    /// waits for those too. A faulty leader can saturate links, and thereby gains at most `max_view_timeout`.
     pub fn send_responses(
         &mut self,
         writes: [WriteCounts; 2],
+        is_link_saturated: bool,
         config: &EpochConfig,
         environment: &mut Environment,
     ) {
         let is_pending = |(counts, count): (&WriteCounts, u64)| counts.is_pending(count);
+        let max_link_delay = config.settings.max_view_timeout / RESPONSES_PER_COMMIT;
         let is_ready = |_: &NodeId, probe: &mut PendingProbe| {
-            !writes.iter().zip(probe.write_counts).any(is_pending)
+            let is_behind_batches = is_link_saturated
+                && probe.id & FIRST_PROBE_FLAG == 0
+                && environment.now() < probe.arrived_at + max_link_delay;
+            !is_behind_batches && !writes.iter().zip(probe.write_counts).any(is_pending)
         };
         for (voter_id, PendingProbe { id, .. }) in
             Vec::from_iter(self.pending_probes.extract_if(.., is_ready))

@@ -421,6 +421,26 @@ fn announced_writes_count_for_a_second_and_only_if_the_quorum_needs_their_voters
 }
 
 #[test]
+fn a_saturated_link_delays_a_response_by_at_most_500_ms_unless_the_connection_is_new() {
+    let (first_id, id) = (u64::MAX, 1 << 63);
+    for (id, saturated_ms, expected_ms) in
+        [(id, 0, 1), (id, 40, 41), (id, 900, 500), (first_id, 900, 1)]
+    {
+        let Follower { mut pacemaker, chain, mut environment, .. } = Follower::new();
+        pacemaker.handle_probe(NodeId(1), id, [NO_WRITES; 2], START_TIME);
+        let response_ms = (1..1000).find(|elapsed_ms| {
+            environment.advance_time(MILLISECOND);
+            if *elapsed_ms <= saturated_ms {
+                pacemaker.record_saturated_link(environment.now());
+            }
+            pacemaker.check_leader(FOLLOWING, None, &chain, &mut environment);
+            environment.take_messages().contains(&Message::ProbeReply { id, padding: Vec::new() })
+        });
+        assert_eq!(response_ms, Some(expected_ms), "saturated for {saturated_ms} ms");
+    }
+}
+
+#[test]
 fn the_probes_of_a_wait_show_a_failing_view_and_those_of_new_connections_do_not() {
     for is_waiting in [false, true] {
         let (mut sender, mut recipient) = (Follower::new(), Follower::new());

@@ -24,7 +24,7 @@ const MAX_PAUSE_COUNT: usize = 1024;
 
 /// A node's sequential writes up to a view's first commit: one in progress, the report, the base, the
 /// view start, and the log and the counter in each of two rounds. It has fewer round trips.
-const RESPONSES_PER_COMMIT: u32 = 8;
+pub(super) const RESPONSES_PER_COMMIT: u32 = 8;
 /// The leader may have to ask who holds a batch, or wait for the two writes of a vote (S6).
 const RESPONSES_PER_MESSAGE: u32 = 2;
 

@@ -94,12 +94,14 @@ pub(super) struct Routing {
 }
 
 impl Routing {
-    /// Omits the time that a writer's backlog may take.
-    fn get_overdue_delay(&self) -> Duration {
+    /// Omits the time that a writer's backlog may take. `max_delay` does not shorten the debt's time, because entries
+    /// are near their deadlines exactly when the copies overload a link.
+    fn get_overdue_delay(&self, max_delay: Duration) -> Duration {
         let debt_bytes = self.hedge_debt_bytes.min(HEDGE_DEBT_BYTES.end);
         let debt_time =
             TIME_PER_DEBT_BYTE * debt_bytes.saturating_sub(HEDGE_DEBT_BYTES.start) as u32;
-        debt_time + if self.is_racing { self.get_head_start() } else { self.hedge_delay }
+        let delay = if self.is_racing { self.get_head_start() } else { self.hedge_delay };
+        debt_time + delay.min(max_delay)
     }
 
     /// What a standby must make up to win. Less would let the noise of full links move writers.
@@ -282,7 +284,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             sent_at.map_or(stalled_at, |time| time.max(self.routing.hedged_at).min(stalled_at));
         // In a backlog the delay is long, and must leave the oldest entry time for two standbys.
         let max_delay = self.machine.get_deadline()?.saturating_sub(start) / 3;
-        Some(start + self.get_backlog_time() + self.routing.get_overdue_delay().min(max_delay))
+        Some(start + self.get_backlog_time() + self.routing.get_overdue_delay(max_delay))
     }
 
     fn get_backlog_time(&self) -> Duration {
@@ -303,7 +305,11 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
                 continue;
             }
             let call_id = standby.call.id;
-            let sent_by = now.saturating_sub(self.routing.get_head_start());
+            // A writer with a backlog compares no latencies, so its oldest submission suffices.
+            let sent_by = match self.machine.has_backlog() {
+                true => Timestamp::ZERO,
+                false => now.saturating_sub(self.routing.get_head_start()),
+            };
             let copies = self.machine.copy_transmissions(sent_by, now);
             let last_sequence = copies.last().map(|it| it.submission.first_sequence());
             if copies.is_empty() {
@@ -474,7 +480,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         let is_passed = |it: &Standby| it.is_undecided && it.hedged_sequence < next_sequence;
         self.routing.is_racing &= self.routing.standby_count < STANDBYS_PER_RACE
             || !self.routing.standbys.last().is_some_and(is_passed);
-        if self.rotation.is_pinned() || latency <= self.routing.get_overdue_delay() {
+        if self.rotation.is_pinned() || latency <= self.routing.get_overdue_delay(Duration::MAX) {
             self.end_stall();
             let sequence = Some(transmission.submission.first_sequence());
             self.close_standbys(|it| !it.is_planned_move && it.hedged_sequence < sequence);

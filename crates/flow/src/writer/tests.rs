@@ -738,3 +738,25 @@ fn writer_of_long_entries_hedges_few_of_them_while_every_node_is_slow() {
     assert_eq!(world.clients[0].committed.len(), 13);
     assert!(world.resend_count <= 2, "{} of 12 were resent", world.resend_count);
 }
+
+/// Every node needs 3 s for each submission, so the oldest entries stay near their deadlines.
+#[test]
+fn debt_delays_the_hedges_of_entries_near_their_deadlines() {
+    let mut world = World::new(1);
+    world.behaviors = [Behavior::Throttled(Duration::from_secs(3)); 7];
+    world.run_load(12_000, 10, 1000);
+    world.resend_count = 0;
+    world.run_load(30_000, 10, 1000);
+    assert!(world.resend_count <= 2, "{} resends", world.resend_count);
+}
+
+#[test]
+fn writer_with_a_backlog_hedges_only_its_oldest_submission() {
+    let mut world = World::new(1);
+    world.behaviors = [Behavior::Paused; 7];
+    world.run_load(1000, 1, 1);
+    assert!(world.clients[0].writer.machine.has_backlog());
+    world.behaviors = [Behavior::Censoring; 7];
+    world.run_steps(2);
+    assert_eq!(world.resend_count, 1);
+}
