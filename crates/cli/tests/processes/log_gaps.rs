@@ -7,6 +7,7 @@ use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::{Committee, NodeId};
 use serde_json::Value;
 
+use crate::reconfiguration::lost_state::{check_export, invoke_export};
 use crate::support::{TestCluster, generate_lines, generate_text, wait_until};
 
 const DAMAGED_PAYLOAD: &str = "in the damaged block";
@@ -57,7 +58,7 @@ pub async fn start_replay_with_damaged_peers() -> (TestCluster, Vec<Value>) {
 }
 
 /// Returns a stopped cluster, in which `node_ids` have one damaged block and no index, and the receipts.
-async fn create_damaged_cluster(node_ids: &[NodeId]) -> (TestCluster, Vec<Value>) {
+pub async fn create_damaged_cluster(node_ids: &[NodeId]) -> (TestCluster, Vec<Value>) {
     let (mut cluster, receipts) = start_filled_cluster().await;
     cluster.stop_nodes(&[0, 1, 2, 3].map(NodeId)).await.unwrap();
     for node_id in node_ids {
@@ -162,4 +163,32 @@ async fn a_replay_inserts_a_block_that_the_log_omits() {
     cluster.assert_ledger_equals(&receipts).await;
     cluster.stop_nodes(&[node_id]).await.unwrap();
     cluster.invoke_offline_audit(node_id).run().await.expect_exit_code(0);
+}
+
+/// The procedure of "A damaged survivor" in the manual.
+#[tokio::test]
+async fn a_survivor_that_is_truncated_at_its_damage_needs_an_unproved_tail() {
+    let node_id = NodeId(0);
+    let (mut cluster, _) = create_damaged_cluster(&[node_id]).await;
+    let data_directory = cluster.get_state_path(node_id, StatePart::Data);
+    // The first error names the record that needs the damaged block, and the second the damage.
+    for _ in 0..3 {
+        fs::write(cluster.get_log_file(node_id), "").unwrap();
+        cluster.start_node(node_id).unwrap();
+        cluster.wait_for_log(node_id, "starting node_id=0").await;
+        cluster.kill_all_nodes();
+        let outcome = invoke_export(&cluster, node_id, "").run().await;
+        if outcome.exit_code == Some(0) {
+            break;
+        }
+        assert!(outcome.stderr.contains("A damaged survivor"), "{}", outcome.stderr);
+        let (prefix, _) = outcome.stderr.split_once(" of segment 0").expect(&outcome.stderr);
+        let length = prefix.rsplit(' ').next().unwrap().parse().unwrap();
+        let segment_file = data_directory.join("log/0000000000.segment");
+        fs::File::options().write(true).open(segment_file).unwrap().set_len(length).unwrap();
+    }
+    check_export(invoke_export(&cluster, node_id, ""), Some("its log has lost records")).await;
+    check_export(invoke_export(&cluster, NodeId(1), ""), None).await;
+    let plan = cluster.invoke_as_operator("recovery plan --output plan.json 0.report 1.report");
+    plan.expect_error(1, "--accept-unproved-tail").await;
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use nuvale_api::epoch_file::{extend_from_file, get_epoch_file, read_epochs};
 use nuvale_api::files::{create_file, read_cluster_file, read_key_file, read_toml_file};
 use nuvale_execution::{
@@ -18,7 +18,7 @@ use nuvale_node::{
 };
 use nuvale_recovery::{Survivor, UnprovedLog, build_report, format_ranges};
 use nuvale_storage::{
-    DeferrableParts, HistoryScan, Holding, Ledger, LogReader, Storage, StorageOptions,
+    DeferrableParts, HistoryScan, Holding, Ledger, LogReader, Storage, StorageError, StorageOptions,
 };
 use nuvale_types::{Committee, Epoch, EpochChain, EpochProof, Height, NodeId};
 
@@ -232,7 +232,14 @@ fn open_log(
         ),
         ..StorageOptions::default()
     };
-    Ok(nuvale_storage::open(&path, genesis, options, drop)?)
+    nuvale_storage::open(&path, genesis, options, drop).map_err(|error| match error {
+        StorageError::LostRecords(_) => anyhow!(
+            "{error}. Copy {path:?}, start the node together with the other survivors, stop them, and \
+             export each again. If this error remains, see \"A damaged survivor\" in the manual's \
+             disaster-recovery.md"
+        ),
+        _ => error.into(),
+    })
 }
 
 /// A backup's manifest has the URL of its time. Unusable settings do not prevent an export.
