@@ -13,6 +13,9 @@ A page whose entries are all proved changes nothing, and loses its hedge.
 That alone passed the new test, and not the finder's script. A page that the writer's own byte limit had ended counted as short, so two further nodes were asked for copies to confirm its times, and the hedges resumed
 meanwhile. Such a page now counts as complete.
 
-**Cost:** A faulty node that keeps sending can hold a repeat at its own rate, unless its pages are short. It causes no timeout, because the pages shrink.
+An independent test then found that one node with a link of 3 Mbit/s held a repeat of 10 MB for 20 to 44 s, instead of 1 s. So the writer also moves on after a page that took an eighth of the timeout.
+Only that test's script shows this part.
+
+**Cost:** A slow node delays a repeat by some pages. On a slow link of the client's own, each page costs a handshake.
 
 **Tests:** `a_repeat_requests_no_copies_of_the_pages_that_are_arriving`, whose 7 pages take 8 queries instead of 41, and `a_late_copy_of_a_page_does_not_end_a_repeat`.

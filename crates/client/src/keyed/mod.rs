@@ -24,14 +24,13 @@ use nuvale_flow::Timestamp;
 use nuvale_types::envelope::KeyDigest;
 use nuvale_types::{Envelope, EnvelopeError, MemberId};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout_at;
 
 #[doc(hidden)]
 pub use self::comparison::KeyComparison;
 use self::input_window::InputWindow;
 pub use self::outcome::KeyedEntry;
-use self::outcome::QueuePermit;
 pub use self::record::KeyedRecord;
 use self::shared::SharedQueue;
 use crate::clock::{convert_to_instant, read_time};
@@ -116,12 +115,16 @@ impl KeyedWriter {
         payload: &[u8],
     ) -> PendingKeyedAppend {
         let queue = &self.0.queue;
+        let window_permit = match &self.1 {
+            Some(window) => Some(window.acquire_permit(payload.len() + ENTRY_OVERHEAD_BYTES).await),
+            None => None,
+        };
         let deadline = read_time() + queue.client.0.options.timeout;
         let queue_entry = async {
             let (digest, stored) =
                 encode_entry(&queue.client, queue.member_id, envelope, payload).await?;
             let permit = self.reserve_space(stored.len(), deadline).await?;
-            Ok(queue.push_request((digest, stored), deadline, permit))
+            Ok(queue.push_request((digest, stored), deadline, (permit, window_permit)))
         };
         queue_entry.await.unwrap_or_else(|rejection| {
             ready(Err(AppendError::from_possible_repeat(rejection))).boxed()
@@ -145,8 +148,8 @@ impl KeyedWriter {
         bulk::append_entries(entries, queue_entry).await
     }
 
-    /// The same writer for one caller with a long input. Its `append_when_ready` also waits while more of
-    /// that input is queued than has had outcomes in an eighth of the timeout.
+    /// The same writer for one caller with a long input. Its `append_when_ready` first waits while the
+    /// queued part of that input takes about an eighth of the timeout. The entry's timeout starts after that wait.
     #[doc(hidden)]
     pub fn with_input_window(&self) -> Self {
         let window = InputWindow::new(self.0.queue.client.0.options.timeout);
@@ -157,16 +160,12 @@ impl KeyedWriter {
         &self,
         length: usize,
         deadline: Timestamp,
-    ) -> Result<QueuePermit, Rejection> {
+    ) -> Result<OwnedSemaphorePermit, Rejection> {
         let (budget, cost) =
             (&self.0.budget, (length + ENTRY_OVERHEAD_BYTES).min(MAX_QUEUED_BYTES));
-        let window_permit = match &self.1 {
-            Some(window) => Some(window.acquire_permit(cost, deadline).await),
-            None => None,
-        };
         let permit = budget.clone().acquire_many_owned(cost as u32);
         match timeout_at(convert_to_instant(deadline), permit).await {
-            Ok(permit) => Ok((permit.expect("the budget stays open"), window_permit)),
+            Ok(permit) => Ok(permit.expect("the budget stays open")),
             Err(_) => Err(Rejection::NotSent(self.0.queue.get_timeout_cause())),
         }
     }

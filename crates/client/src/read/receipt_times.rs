@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use nuvale_flow::{StreamQuery, get_queue_cost};
 use nuvale_types::{Certificate, NodeId, Position, Receipt};
 use tokio::sync::watch;
@@ -22,6 +22,8 @@ use crate::{Client, CommittedEntry, Error, NodeError};
 
 /// A certificate is this close to its entry's block time, unless an outage interrupted the append.
 pub(super) const MAX_CERTIFICATE_DELAY: Duration = Duration::from_secs(1);
+/// A page can have a certificate per entry, and each check takes a round trip.
+const MAX_CONCURRENT_ANCHOR_CHECKS: usize = 32;
 /// Nodes may lack block times while their archives are unreachable.
 const BLOCK_TIME_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONFIRMATION_DURATION: Duration = Duration::from_secs(5);
@@ -131,14 +133,23 @@ impl Client {
 
     /// Counts up to the first entry whose certificate is much later than one that the blocks carry.
     async fn count_timely_entries(&self, entries: &[impl CertifiedEntry]) -> Result<usize, Error> {
-        let mut timely_count = 0;
-        while let Some(first) = entries.get(timely_count)
-            && let header = first.get_certificate().header
-            && self.is_close_to_anchors(header, first.get_position()).await?
-        {
-            let remaining = entries[timely_count..].iter();
-            timely_count +=
-                remaining.take_while(|it| it.get_certificate().header == header).count();
+        let groups = entries.chunk_by(|left, right| {
+            left.get_certificate().header == right.get_certificate().header
+        });
+        let checks = Vec::from_iter(groups.map(|group| {
+            let (header, position) = (group[0].get_certificate().header, group[0].get_position());
+            let entry_count = group.len();
+            async move {
+                Ok::<_, Error>(
+                    self.is_close_to_anchors(header, position).await?.then_some(entry_count),
+                )
+            }
+            .boxed()
+        }));
+        let (mut results, mut timely_count) =
+            (stream::iter(checks).buffered(MAX_CONCURRENT_ANCHOR_CHECKS), 0);
+        while let Some(Some(entry_count)) = results.try_next().await? {
+            timely_count += entry_count;
         }
         Ok(timely_count)
     }

@@ -35,6 +35,9 @@ const ADMISSION_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_EPOCH_REQUESTS: usize = 2;
 /// After more consecutive short pages than this, a writer that repeats entries leaves its node.
 const MAX_SHORT_PAGES: u32 = 8;
+/// No hedge competes with a repeat's page that is arriving. So if one takes this part of the timeout, the
+/// writer requests the next from another node.
+const SLOW_PAGES_PER_TIMEOUT: u32 = 8;
 
 pub(super) struct Driver {
     task: TaskHandle,
@@ -307,6 +310,11 @@ impl Driver {
                     self.short_page_count = 0;
                     let error = NodeError::Unavailable("its pages are short".into());
                     self.handle_failure(call_id, node_id, error);
+                } else if duration >= self.client.0.options.timeout / SLOW_PAGES_PER_TIMEOUT
+                    && node_id == self.writer.node_id()
+                    && self.inbox.may_repeat_entries()
+                {
+                    self.writer.change_origin(read_time());
                 }
             }
             CallEvent::Response(response) => {

@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 
 use super::event_loop::TaskHandle;
-use super::window::{AdmissionWindow, MAX_WINDOW_BYTES};
+use super::window::AdmissionWindow;
 use super::{Completion, CompletionCallback, ConditionalOutcome, StreamOptions};
 use crate::clock::{convert_to_instant, read_time};
 use crate::{AppendError, Client, CommittedEntry, Error, NodeError, Rejection};
@@ -175,7 +175,7 @@ impl Inbox {
             arrival_time: None,
             backlog: Backlog::default(),
             node_id: NodeId::default(),
-            window: AdmissionWindow::new(client.0.options.timeout, MAX_WINDOW_BYTES),
+            window: AdmissionWindow::new(client.0.options.timeout),
             last_deadline: Timestamp::ZERO,
             last_unchained_deadline: Timestamp::ZERO,
             early_deadlines: VecDeque::new(),

@@ -33,7 +33,6 @@ pub(crate) use self::event_loop::TaskHandle;
 use self::inbox::{Admission, Inbox, Recipient};
 pub(crate) use self::keyed_link::KeyedOutcomes;
 pub(crate) use self::keyed_sender::KeyedSender;
-pub(crate) use self::window::AdmissionWindow;
 use crate::clock::read_time;
 use crate::{AppendError, Client, CommittedEntry, Error};
 

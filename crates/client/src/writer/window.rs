@@ -7,13 +7,12 @@ use nuvale_flow::Timestamp;
 /// An entry can wait for one window, and then commit with the next.
 const MIN_WINDOW_BYTES: usize = 128 << 10;
 /// Twice what a writer has in flight.
-pub(super) const MAX_WINDOW_BYTES: usize = 8 << 20;
+const MAX_WINDOW_BYTES: usize = 8 << 20;
 const INTERVALS_PER_TIMEOUT: u32 = 8;
 
 /// What the writer has committed in an eighth of the timeout, so that each entry keeps most of its timeout
 /// on a slow link too. On a fast one, it doubles with each round trip.
-pub(crate) struct AdmissionWindow {
-    max_bytes: usize,
+pub(super) struct AdmissionWindow {
     interval: Duration,
     interval_end: Timestamp,
     /// Of the current interval and of the one before it.
@@ -22,9 +21,8 @@ pub(crate) struct AdmissionWindow {
 }
 
 impl AdmissionWindow {
-    pub fn new(timeout: Duration, max_bytes: usize) -> Self {
+    pub fn new(timeout: Duration) -> Self {
         Self {
-            max_bytes,
             interval: timeout / INTERVALS_PER_TIMEOUT,
             interval_end: Timestamp::ZERO,
             current_bytes: 0,
@@ -41,6 +39,6 @@ impl AdmissionWindow {
     }
 
     pub fn get_limit_bytes(&self) -> usize {
-        self.current_bytes.max(self.previous_bytes).clamp(MIN_WINDOW_BYTES, self.max_bytes)
+        self.current_bytes.max(self.previous_bytes).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 }

@@ -192,7 +192,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.close_call(previous);
     }
 
-    /// For a node whose refusal other nodes do not confirm. They may be behind, so it is no fault.
+    /// For a node whose refusal other nodes do not confirm, or whose page was slow. The cause may be elsewhere, so it
+    /// is no fault.
     pub fn change_origin(&mut self, now: Timestamp) {
         if self.routing.call.is_some() && !self.rotation.is_pinned() {
             self.leave_node(now);

@@ -13,18 +13,18 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
 
-use super::connect_tls;
 use super::resources::spawn_limited_node;
+use super::try_connect_tls;
 use crate::support::{TestCluster, generate_lines, wait_until};
 
 async fn connect_member(
     cluster: &TestCluster,
     member_id: u32,
     protocol: &[u8],
-) -> TlsStream<TcpStream> {
+) -> std::io::Result<TlsStream<TcpStream>> {
     let key = read_key_file(cluster.get_directory().get_member_key_file(MemberId(member_id)));
     let node = &cluster.get_genesis().nodes[0];
-    connect_tls(&node.client_address, &key.unwrap(), node.host_key, protocol).await
+    try_connect_tls(&node.client_address, &key.unwrap(), node.host_key, protocol).await
 }
 
 async fn read_memory_mib(cluster: &TestCluster) -> usize {
@@ -61,7 +61,7 @@ async fn idle_connections_return_their_share_of_the_memory() {
     {
         let mut streams = Vec::new();
         for _ in 0..count {
-            let mut stream = connect_member(&cluster, 0, protocol).await;
+            let mut stream = connect_member(&cluster, 0, protocol).await.unwrap();
             stream.write_all(preface).await.unwrap();
             stream.read_u8().await.unwrap();
             streams.push(stream);
@@ -90,9 +90,12 @@ async fn reads_continue_while_other_keys_hold_all_memory_beyond_the_reserve() {
     bytes.extend_from_slice(&(256u32 << 10).to_be_bytes());
     let hold_memory = join_all((0..1000).map(async |index| {
         loop {
-            let mut stream =
-                connect_member(&cluster, 1 + index % 200, FRAMED_APPEND_PROTOCOL).await;
-            // On a loaded machine, the node may close the idle connection before this write.
+            // On a loaded machine, the node may close the connection during the handshake or before the write.
+            let Ok(mut stream) =
+                connect_member(&cluster, 1 + index % 200, FRAMED_APPEND_PROTOCOL).await
+            else {
+                continue;
+            };
             stream.write_all(&bytes).await.ok();
             stream.read_to_end(&mut Vec::new()).await.ok();
         }
