@@ -23,6 +23,7 @@ Each design record has the problem, every option that was tried with its numbers
 - [What faulty nodes can make the others log and wait for](faulty-load.md)
 - [Catching up](catch-up.md)
 - [Nodes that fail and return at the peak](returning-nodes.md)
+- [A starved node that the quorum needs](starved-quorum.md)
 - [Bulk transfers without a rate](bulk-transfers.md)
 - [Large clusters](large-clusters.md)
 - [Roles in large clusters](large-cluster-roles.md)
@@ -143,6 +144,7 @@ Each design record has the problem, every option that was tried with its numbers
 - [The load generator and the history checker](load-generator.md)
 - [The independent check](independent-check.md)
 - [Reviews of the fixes of 0.9.0, and open leads](reviews-of-0-9-0.md)
+- [The last history check of 0.9.0](final-history-check.md)
 - [Expected failures and the stages of CI](test-stages.md)
 - [Suspected bugs of the clients that did not reproduce](not-reproduced-clients.md)
 - [Suspected consensus bugs that were not reproduced or not fixed](not-reproduced-consensus.md)

@@ -29,7 +29,7 @@ If commits stop in that interval of at most 300 ms, the entry gets the time at w
 | The leader waits for reports without it | It needs a fallback for that stop, and a slow link reaches the fallback. A second faulty leader does not wait |
 | Give the first anchor the time of the header that committed the base | It would close the gap. But after an outage that header is stale, so nodes of 0.8.0 refuse it, and its certificate would give receipts a `recorded_at` that no clock has confirmed |
 
-### Why no rule for votes closes it with four nodes
+### Why no choice after the outage closes it with four nodes
 
 T3 caps the base only by an anchor, and with four nodes an anchor's justification is a commit certificate. So the entry gets an early block time exactly if a receipt with that time exists in the blocks.
 After the outage, the nodes can only choose between a fresh anchor and a stale one. Let A's header be ahead, let C lead the next view with the header H, and let B be slow throughout. D has seen neither block.
@@ -41,7 +41,8 @@ After the outage, the nodes can only choose between a fresh anchor and a stale o
 | B has crashed, H was timely, and A has missed it | The same | The same | Either, but some commit without B |
 
 D sees the same in all three, and the faulty node of each of the first two can act as in the third. Whichever anchor the third run commits is therefore wrong in one of them.
-The argument needs an outage that lasts until A's header is no longer ahead. It was not extended to seven nodes in version 1, and nobody else has checked it, so the case stays a known issue.
+The argument needs an outage that lasts until A's header is no longer ahead. It was not extended to seven nodes in version 1.
+A reviewer found that it covers only the messages of 0.8.0: an echo round before the votes tells the first two runs apart. Its third run also needs two wrong clocks. So the case stays a known issue.
 
 ## Format version 3: an echo round at every size
 

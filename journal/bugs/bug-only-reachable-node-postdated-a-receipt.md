@@ -24,6 +24,7 @@ The exception is a path through a signed loss, which no node can send. That requ
 **On real processes,** 4,000 entries were appended while each node and then all were killed, and the configuration changed. Each of the four nodes alone then returned all receipts, in 0.7 to 1.0 s with a debug build.
 Nodes without the new request failed at entry 17, so the run needed it. A faulty node was tested only as a mock.
 
-**Cost:** One request per group of entries, only while at most `f` nodes answer.
+**Cost:** One request per group of entries, only while at most `f` nodes answer. An independent test found that a repeat timed out at a round trip of 300 ms while those were sent in turn, so 32 are now sent at once.
+Only its script shows that.
 
 **Tests:** `the_only_reachable_node_cannot_postdate_a_receipt`, three more in that file, and five of the rule in `anchor_check.rs`.

@@ -10,4 +10,6 @@
 
 **Cost:** 25 bytes per line. Verifiers of 0.8.0 ignore the marker.
 
-**Test:** `the_rest_of_another_list_completes_no_list_without_indexes`.
+**What remains:** An independent test of clients found that two different queries can have the same first line, and so the same link. Mixing the query into the link would close that. It changes both verifiers, and was not tried.
+
+**Tests:** `the_rest_of_another_list_completes_no_list_without_indexes`, and `known_issue_the_rest_of_a_list_with_the_same_first_line_completes_no_list`.

@@ -134,3 +134,12 @@ fn the_rest_of_another_list_completes_no_list_without_indexes() {
         }
     }
 }
+
+#[test]
+fn known_issue_the_rest_of_a_list_with_the_same_first_line_completes_no_list() {
+    let [first, second] =
+        [10, 20].map(|start| write_pages(ListWriter::without_indexes(), &[0..1, start..start + 3]));
+    assert!(list_errors(&first).is_empty() && list_errors(&second).is_empty());
+    let errors = list_errors(&[&first[..2], &second[2..]].concat());
+    nuvale_test_support::expect_failure(!errors.is_empty());
+}
