@@ -16,6 +16,7 @@
 | Scale what was queued at an entry's admission, up to fourfold | Built. Repeats timed out on the test's link, probably because their outcomes are out of order. It now scales what has completed since |
 | **A window per input that follows the latency, and does not apply after half of the timeout without an outcome** | Chosen. An entry's timeout starts when it is admitted |
 
-**Cost:** An input starts with 128 KiB and at most doubles per round trip. Entries that wait for an archive delay the later ones of their input by up to half of the timeout, and in an outage `append_many` can take 1.5 timeouts.
+**Cost:** An input starts with 128 KiB and at most doubles per round trip. On a busy machine 10 MB took 1.4 s instead of 1.2 s, and 27 s instead of 7 s while each commit took 0.8 s, in one run each.
+Entries that wait for an archive delay the later ones of their input by up to half of the timeout, and in an outage `append_many` can take 1.5 timeouts.
 
 **Test:** `a_keyed_input_that_outlasts_the_timeout_commits_and_can_be_repeated`, in both formats. It fails without the window.
