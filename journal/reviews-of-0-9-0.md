@@ -92,6 +92,31 @@ One reviewer read every changed test, and found these weaker than before. Anothe
 | A node that suggests a long interval | Removed with its rule | Restored as an expected failure. **The writers are worse:** they no longer leave that node, which is a known issue |
 | An append behind a chain | Removed with its rule | Restored. The chain has the first entry, because it now admits no more than its timeout allows |
 
+## The last tests
+
+Three new models tested acb320ab for about 50 minutes each.
+
+| Part | Finds | What held |
+|---|---|---|
+| The core | Two. [A backlog on a slow link](bugs/bug-backlog-on-a-needed-slow-link-never-drained.md) was a regression | 782 rounds of faults on 4 to 20 nodes, 85 changes of voters, 29 partial partitions, and 665 power losses that kept all 139,165 acknowledged entries |
+| Clients | Six, with [a repeated payment](bugs/bug-comparison-paid-under-expired-keys.md). Four needed a slow or long link, which no earlier test had given a client | 37,411 calls with two lying nodes, 33,153 under faults, and 357 changed lists across the activation |
+| Operators | Five, none of them a loss | About 1,200 random steps of the runbooks under keyed load, and upgrades with 2.4 million keys |
+
+Three others attacked the fixes on the real programs. No model check covers any of these rules.
+
+| Fix | Verdict |
+|---|---|
+| R5: repeated and inserted blocks | Kept. 143 mixes and gaps passed. A survivor with mixed backups now meets [an older bug](bugs/bug-damaged-survivor-cannot-export.md), which is open |
+| Lookups of keys after a join without keyed streams | Kept. No key committed twice across joins, restarts and the activation |
+| Certificates in a catch-up, and the anchors of a receipt | Kept, after a fix of the anchors' round trips. Faulty peers were only read about or mocked |
+| The comparison of a list's keys | Kept. 692 changed lists passed under faults. Nobody but its author ran it across an expiry |
+| The window of a keyed input, and the pages of a repeat | Three regressions, which are fixed. The final window and the last condition of the writer's move ran only against the finders' scripts |
+| Slow writes beside 0.8.0, the writers' hedges, the wait of `status`, the guard of the data directory | Kept. The hedges' debt can fail appends with a timeout of 1 s, which is a known issue |
+| A signed loss in an uncertified tail, a dropped history in a report | Only read |
+| The changed tests | As strict as before |
+
+`running_nodes_copy_restored_blocks_between_two_gaps` failed once without a log, and in none of about 50 later runs. Its cause is unknown.
+
 ## Leads that nobody has tried
 
 All are from reading, unless they have a figure.
@@ -103,6 +128,8 @@ All are from reading, unless they have a figure.
 | Leaders | With counter writes of 5 s, honest leaders are still accused. Faulty peers may claim to be catching up, to be chosen as servers. With 22 starved nodes, the statement threads took 2.1 of 3.5 cores |
 | Writers | A standby that lies about `is_origin`. A flood within 20 s of a restart. `append_many_once` gives up if its first 32 MiB all time out. Constant hedges on a near node can postpone a writer's return |
 | Catch-up | Its threads have a low priority, and one wiped node did not catch up in 60 s on saturated cores. Compare with 0.8.0 |
+| Archives | After the repair of a gap of 600 MB, the archive stayed at 1 of 40 segments for 35 to 130 s in five of six runs. A rebuilt page of an index of 0.8.0 may name another copy of a repeated block |
+| Operators | A wipe that races with a demotion may pass both checks of the key indexes. The first plan for a pending move may count the old machine as a survivor |
 | Evidence | `StoreEpochs` blocks the consensus thread on a full disk |
 | Keys | After the wipes that follow a signed loss, its members wait while `status` needs no action. In format version 2, a writer's known length may outlive an unproved tail, which would stop that writer and commit no key twice |
 | Dropped branches | An auditor without the recovery's proof may accept a dropped certificate. `status --verify` compares no samples between nodes |

@@ -14,8 +14,8 @@ That alone passed the new test, and not the finder's script. A page that the wri
 meanwhile. Such a page now counts as complete.
 
 An independent test then found that one node with a link of 3 Mbit/s held a repeat of 10 MB for 20 to 44 s, instead of 1 s. So the writer also moves on after a page that took an eighth of the timeout.
-Only that test's script shows this part.
+That move made a repeat fail if only one node was reachable, so it is omitted while too few nodes answer. Only the finders' scripts show these two rules.
 
-**Cost:** A slow node delays a repeat by some pages. On a slow link of the client's own, each page costs a handshake.
+**Cost:** That repeat takes 2 to 8 s. On a client's own link of 1 or 2 Mbit/s, the moves can double the time, and at 0.7 Mbit/s one of three repeats still exits 3.
 
 **Tests:** `a_repeat_requests_no_copies_of_the_pages_that_are_arriving`, whose 7 pages take 8 queries instead of 41, and `a_late_copy_of_a_page_does_not_end_a_repeat`.

@@ -17,6 +17,13 @@ pub(crate) struct ConfirmationState {
     pub reachability_probe: Option<ReachabilityProbe>,
 }
 
+impl ConfirmationState {
+    pub fn has_too_few_nodes(&self) -> bool {
+        let is_running = |probe: &ReachabilityProbe| probe.end.has_changed().is_ok();
+        self.is_unavailable || self.reachability_probe.as_ref().is_some_and(is_running)
+    }
+}
+
 /// Waits for silent nodes in the background, so that each page of receipts need not.
 #[derive(Clone)]
 pub(crate) struct ReachabilityProbe {

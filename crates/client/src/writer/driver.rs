@@ -313,6 +313,7 @@ impl Driver {
                 } else if duration >= self.client.0.options.timeout / SLOW_PAGES_PER_TIMEOUT
                     && node_id == self.writer.node_id()
                     && self.inbox.may_repeat_entries()
+                    && !self.client.0.confirmation.lock().has_too_few_nodes()
                 {
                     self.writer.change_origin(read_time());
                 }
