@@ -111,6 +111,7 @@ reached 150,000/s with 31 nodes (20 / 33 for 2 s), and 50,000/s with 100 nodes (
 ## One machine, before format version 3
 
 The medians of three alternating runs, with the worst p99 in parentheses. Another machine had 35.7 / 49.5 (70.1) ms on 4,000 connections.
+At 400,000/s, 13% to 24% of the appends failed in each run on one machine, and 3% in one of three runs on another.
 
 | Load | p50 / p99 (ms) | Cores; MiB | 0.7.0, alternating: p50 / p99 (ms) | 0.7.0: cores; MiB |
 |---|---|---|---|---|
@@ -132,3 +133,17 @@ A build of 0.9.0 before the fixes of progress, on one machine. Cells are medians
 | The peak with two followers down | 11.3 / 17.4 (20.2) | 10.3; 302 | 9.8 / 14.3 (18.8) | 10.4; 293 |
 | The peak, evenly on 4,000 connections | 32.4 / 42.7 (**50.7**) | 15.9; 366 | 33.9 / 52.0 (54.9) | 15.6; 349 |
 | 3,000/s, the average | 4.5 / **7.0** (7.0) | 6.6; 212 | 4.6 / 6.6 (6.6) | 6.4; 205 |
+
+## Format version 3 before the last fixes
+
+a9681353 on a quiet 32-core machine. Cells are medians of three runs of 10 s, with the worst p99 in parentheses. No request failed.
+
+| Load | p50 / p99 (ms) | 0.8.0, alternating |
+|---|---|---|
+| 150,000/s, the peak | 11.3 / 16.8 (17.5) | 10.3 / 15.7 (17.9) |
+| The peak with two followers down | 10.7 / 15.6 (16.0) | 9.2 / 13.6 (13.7) |
+| The peak, evenly on 4,000 connections | 34.6 / **50.4** (51.6) | 33.5 / 51.0 (55.0) |
+| 3,000/s, the average | 4.3 / **6.5** (7.1) | 4.6 / 6.6 (6.7) |
+| 15,000/s with recipients, keys and references | 9.2 / 49.3 (54.1) | 10.0 / 36.5 (41.2) |
+
+At the peak, the largest node has 322 MiB, and that of 0.8.0 has 274. The last row takes 15.1 cores and 430 MiB, against 12.8 and 319.

@@ -162,7 +162,7 @@ The fixes of progress and evidence were timed in the same way, bf10fef6 against 
 | The peak on 4,000 connections | 34.8 / 51.1, 33.4 / 44.3 | 33.9 / 45.0, 34.8 / 46.3 |
 | `envelopes.toml` at 15,000/s | 8.8 / 36.4, 8.7 / 46.0 | 8.8 / 45.0, 8.9 / 70.3 |
 
-Only the last p99 is higher in both pairs. [Against 0.8.0](../docs/reference/performance.md#the-main-job), on another machine, a9681353 costs 10% of the peak's median, 16% with two nodes down, and 35% of the envelopes' p99. No commit was isolated. With very slow commits and `--timeout 2s`, a long numbered append took 14 to 20 s instead of 6 to 7 s, in two runs each on a busy machine.
+Only the last p99 is higher in both pairs. [Against 0.8.0](earlier-figures.md#format-version-3-before-the-last-fixes), on another machine, a9681353 costs 10% of the peak's median, 16% with two nodes down, and 35% of the envelopes' p99. No commit was isolated. With very slow commits and `--timeout 2s`, a long numbered append took 14 to 20 s instead of 6 to 7 s, in two runs each on a busy machine.
 
 ## Costs that were not timed
 
