@@ -115,6 +115,9 @@ Three others attacked the fixes on the real programs. No model check covers any 
 | A signed loss in an uncertified tail, a dropped history in a report | Only read |
 | The changed tests | As strict as before |
 
+Of the 196 earlier reproductions, 186 pass on a release build of these fixes. The other ten depend on format version 2, on a jump of the clocks, on an exit code of `submit` or on a wrong count of connections.
+Adapted copies of all ten pass, one of them after a setup that timed out on the loaded machine.
+
 `running_nodes_copy_restored_blocks_between_two_gaps` failed once without a log, and in none of about 50 later runs. Its cause is unknown.
 
 ## Leads that nobody has tried
